@@ -56,6 +56,9 @@ type Work struct {
 	IsBlocking bool
 	// IsLarge marks a push whose events have a mean size of at least MinLargeEventSize.
 	IsLarge bool
+
+	// loadGroup is loadGroupSteady or empty. The resource sets it.
+	loadGroup string
 }
 
 // EstimatePushCost returns the Work.Cost of eventCount events with size bytes.
@@ -105,7 +108,7 @@ func (c *Controller) findResource(work Work) *resource {
 	}
 	found, isFound := c.windows.Load(work.LeaderID)
 	if !isFound {
-		found, _ = c.windows.LoadOrStore(work.LeaderID, &resource{capacity: newWindow(c.load.GetEpochLength)})
+		found, _ = c.windows.LoadOrStore(work.LeaderID, newWindowResource(c.load.GetEpochLength))
 	}
 	return found.(*resource)
 }
@@ -141,7 +144,12 @@ func (c *Controller) admit(ctx context.Context, work Work, mayWait bool) (Grant,
 }
 
 func (c *Controller) acquire(ctx context.Context, r *resource, work Work, mayWait bool) (Grant, error) {
-	grant, added, err := r.startOrQueue(work, mayWait)
+	if !mayWait {
+		grant, _, err := r.startOrQueue(work, nil)
+		return grant, err
+	}
+	grants := make(chan Grant, 1)
+	grant, added, err := r.startOrQueue(work, func(grant Grant) { grants <- grant })
 	if added == nil {
 		return grant, err
 	}
@@ -152,7 +160,15 @@ func (c *Controller) acquire(ctx context.Context, r *resource, work Work, mayWai
 		}
 	}
 	defer c.metrics.startWait(work.Class)()
-	return r.waitForGrant(ctx, added)
+	select {
+	case grant = <-grants:
+		return grant, nil
+	case <-ctx.Done():
+	}
+	if r.cancelWaiter(added) {
+		return Grant{}, context.Cause(ctx)
+	}
+	return <-grants, nil
 }
 
 type tenantKey struct{}
@@ -196,8 +212,9 @@ func (c *Controller) GetDelay(class Class) time.Duration {
 // CountWaitingClients returns the number of clients whose work waits in the same queue and store as work.
 func (c *Controller) CountWaitingClients(work Work) int {
 	r := c.findResource(work)
-	defer r.unlock(r.lock())
-	return len(r.root.openLeaf(work).parent.waiting)
+	now := r.lock()
+	defer r.unlock(now)
+	return len(r.openLeaf(now, &work).parent.waiting)
 }
 
 // run refills the budgets. It also measures how late it wakes up, which is the delay that live

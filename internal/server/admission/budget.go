@@ -47,9 +47,8 @@ func refillBudget(r *resource, rate float64) (waiterCount int) {
 	return r.waiterCount
 }
 
-func (b *budget) hasRoom(time.Time, usage) bool                    { return b.credit > 0 }
-func (b *budget) chooseBypass(time.Time, usage, *flow, Work) *flow { return nil }
-func (b *budget) startPeriod(time.Time, float64)                   {}
+func (b *budget) hasRoom(time.Time, usage) bool  { return b.credit > 0 }
+func (b *budget) startPeriod(time.Time, float64) {}
 
 func (b *budget) recordStart(work Work) time.Duration {
 	cost := cmp.Or(work.Cost, b.meanCost)

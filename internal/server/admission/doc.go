@@ -17,9 +17,15 @@
 //
 // Pushes are admitted while the leader commits them within about 50 ms. A leader that needs longer even for a small
 // load, as with a slow disk or distant replicas, gets twice that time, unless small pushes have recently raised its
-// load by a quarter. A store passes the queue while it is below its share, or below twice its usual rate of the
-// last minute; it loses that history with its node or leader. Replays and pushes with a turn never wait, and are
-// charged to the store's next pushes.
+// load by a quarter. An overloaded leader still completes its usual load, whereas a fault first stalls it. After a
+// stall, a load that has not risen may therefore exceed the window, until the longer delay has been measured.
+//
+// Waiting stores take turns. A turn admits all waiting pushes of a store, up to about 45 events, so that they share
+// a log entry and a flush. A store with several waiting pushes is charged more, and so gets few large turns.
+// The stores of a tenant that stay below twice their usual rate of the last minute share half of its part, by those
+// rates; a store loses that history with its node or leader. Such a store, or one far below its share, passes the queue,
+// but all of them together add at most about 30 ms. Replays and pushes with a turn of the rebase queue never wait,
+// and are charged to the store's next pushes.
 //
 // Pushes whose events average 32 KiB or more also wait until less than 512 KiB of them are in flight on the node,
 // and get pauses while 8 MiB wait. A push above 1/512 of the memory budget also waits for up to 2 s while

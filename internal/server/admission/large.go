@@ -20,11 +20,10 @@ const (
 // the leaders alone would admit one each, and more until the delay of all pushes has reached targetDelay.
 type largeCapacity struct{}
 
-func (largeCapacity) hasRoom(_ time.Time, used usage) bool             { return used.cost < largeWindow }
-func (largeCapacity) chooseBypass(time.Time, usage, *flow, Work) *flow { return nil }
-func (largeCapacity) recordStart(work Work) time.Duration              { return work.Cost }
-func (largeCapacity) recordEnd(time.Time, Grant, time.Duration)        {}
-func (largeCapacity) startPeriod(time.Time, float64)                   {}
+func (largeCapacity) hasRoom(_ time.Time, used usage) bool      { return used.cost < largeWindow }
+func (largeCapacity) recordStart(work Work) time.Duration       { return work.Cost }
+func (largeCapacity) recordEnd(time.Time, Grant, time.Duration) {}
+func (largeCapacity) startPeriod(time.Time, float64)            {}
 
 // largeHold is a Grant of the largeCapacity, which its timer finishes.
 type largeHold struct {

@@ -8,19 +8,24 @@ import (
 )
 
 // flowCredit is the cost by which a flow that has used less than its share may pass the others. It covers
-// one push of each of them, so such a flow never waits for a whole round.
+// one turn of each of them, so such a flow never waits for a whole round.
 const flowCredit = 2 * time.Millisecond
 
-// flow is a node in the tree of classes, tenants, stores and clients. The children of a flow
-// get equal shares of cost, by start-time fair queueing. Only the leaves have waiters.
+// flow is a node in the tree of classes, tenants, load groups, stores and clients. The children of a flow get
+// equal shares of cost, by fair queueing in the order of their finish tags. Only the leaves have waiters.
 type flow struct {
 	parent *flow
 	// tag is the cost that the flow has received, on the scale of parent.virtualTime.
 	tag time.Duration
-	// virtualTime is the tag of the child that was served last.
+	// weight divides each cost. It exceeds 1 only for a steady store.
+	weight float64
+	// queuedCost is that of all waiters below the flow, of which one turn admits at most maxBatchCost.
+	queuedCost, maxBatchCost time.Duration
+	// virtualTime is the highest tag with which a child was served.
 	virtualTime time.Duration
-	// hasAdvanced means that a child without credit was served in this period.
+	// hasAdvanced means that a child without credit was served in this period, and periodCost is the cost of that period.
 	hasAdvanced bool
+	periodCost  time.Duration
 	children    map[string]*flow
 	// waiting holds the children with waiters. heapIndex is the position in parent.waiting, or -1.
 	waiting   flowHeap
@@ -31,21 +36,22 @@ type flow struct {
 }
 
 type waiter struct {
-	work     Work
-	leaf     *flow
-	grant    Grant
-	admitted chan struct{}
+	work Work
+	// leaf is nil once the waiter has left the queue.
+	leaf *flow
+	// onGrant runs under the mutex of the resource.
+	onGrant func(Grant)
 }
 
 // openLeaf returns the flow of work below the root f.
 func (f *flow) openLeaf(work Work) *flow {
-	for _, name := range [...]string{string(work.Class), work.Tenant, work.StoreID, work.ClientID} {
+	for _, name := range [...]string{string(work.Class), work.Tenant, work.loadGroup, work.StoreID, work.ClientID} {
 		child := f.children[name]
 		if child == nil {
 			if f.children == nil {
 				f.children = map[string]*flow{}
 			}
-			child = &flow{parent: f, tag: f.virtualTime - flowCredit, heapIndex: -1}
+			child = &flow{parent: f, weight: 1, tag: f.virtualTime - flowCredit, heapIndex: -1}
 			f.children[name] = child
 		}
 		f = child
@@ -58,6 +64,12 @@ func (f *flow) hasWaiters() bool { return len(f.waiters)+len(f.waiting) > 0 }
 // getLead returns by how much f is ahead of its share. It is negative while f has credit.
 func (f *flow) getLead() time.Duration { return max(f.tag-f.parent.virtualTime, -flowCredit) }
 
+// getFinishTag returns the tag after the next turn. When a burst starts, all flows still
+// have their credit, and only queuedCost tells those that cause it from the others.
+func (f *flow) getFinishTag() time.Duration {
+	return f.tag + time.Duration(float64(computeTurnCharge(min(f.queuedCost, f.maxBatchCost)))/f.weight)
+}
+
 func (f *flow) findFirstWaiter() *waiter {
 	for len(f.waiting) > 0 {
 		f = f.waiting[0]
@@ -66,56 +78,77 @@ func (f *flow) findFirstWaiter() *waiter {
 }
 
 func (f *flow) addWaiter(added *waiter) {
-	// Costly work forfeits its credit, or cheap work would wait behind that of every new flow.
-	for current := f; current.parent != nil && current.heapIndex < 0; current = current.parent {
-		current.tag = max(current.tag, current.parent.virtualTime+min(added.work.Cost-flowCredit, 0))
+	for current := f; current.parent != nil; current = current.parent {
+		if current.heapIndex < 0 {
+			current.maxBatchCost = maxTurnCost
+		}
+	}
+	// A round of large pushes takes seconds, in which small stores would use up their credit. Above
+	// the store, a large push would also delay the small ones of other stores.
+	if added.work.Class == ClassPush {
+		f.maxBatchCost = max(f.maxBatchCost, added.work.Cost)
+		f.parent.maxBatchCost = max(f.parent.maxBatchCost, added.work.Cost)
 	}
 	f.waiters = append(f.waiters, added)
-	f.addCost(0)
+	f.addCosts(0, added.work.Cost)
 }
 
 func (f *flow) removeWaiter(removed *waiter) {
 	index := slices.Index(f.waiters, removed)
 	f.waiters = slices.Delete(f.waiters, index, index+1)
-	f.addCost(0)
+	f.addCosts(0, -removed.work.Cost)
 }
 
-// serveWaiter removes the result of findFirstWaiter from the leaf f.
-func (f *flow) serveWaiter(served *waiter) {
-	for current := f; current.parent != nil; current = current.parent {
-		if parent := current.parent; current.tag >= parent.virtualTime {
-			parent.virtualTime, parent.hasAdvanced = current.tag, true
-		}
+// recordSelection advances the virtual time of the parent of f, which is served next.
+func (f *flow) recordSelection() {
+	if parent := f.parent; f.tag >= parent.virtualTime {
+		parent.virtualTime, parent.hasAdvanced = f.tag, true
 	}
-	f.removeWaiter(served)
 }
 
-// addCost charges f and its ancestors, and restores the order of their heaps.
-func (f *flow) addCost(cost time.Duration) {
+// addCosts adds to the tag and the queuedCost of f and its ancestors.
+func (f *flow) addCosts(cost, queuedCost time.Duration) {
 	for ; f.parent != nil; f = f.parent {
-		parent, isQueued := f.parent, f.heapIndex >= 0
-		if !isQueued {
-			parent.lastTurnNumber++
-			f.tag, f.turnNumber = parent.virtualTime+f.getLead(), parent.lastTurnNumber
-		}
-		switch f.tag += cost; {
-		case isQueued && f.hasWaiters():
-			heap.Fix(&parent.waiting, f.heapIndex)
-		case isQueued:
-			heap.Remove(&parent.waiting, f.heapIndex)
-		case f.hasWaiters():
-			heap.Push(&parent.waiting, f)
-		}
+		f.queuedCost += queuedCost
+		f.advanceTag(cost)
 	}
 }
 
-// advanceTime forgets the flows that have their whole credit. It also advances a virtualTime
-// that has stood still, as a steady arrival of new flows makes it, so that no flow starves.
-func (f *flow) advanceTime() {
-	if !f.hasAdvanced {
-		f.virtualTime += flowCredit
+// advanceTag charges f alone, and restores the order of its parent's heap.
+func (f *flow) advanceTag(cost time.Duration) {
+	parent, isQueued := f.parent, f.heapIndex >= 0
+	if !isQueued {
+		parent.lastTurnNumber++
+		f.tag, f.turnNumber = parent.virtualTime+f.getLead(), parent.lastTurnNumber
 	}
-	f.hasAdvanced = false
+	cost = time.Duration(float64(cost) / f.weight)
+	f.periodCost += cost
+	switch f.tag += cost; {
+	case isQueued && f.hasWaiters():
+		heap.Fix(&parent.waiting, f.heapIndex)
+	case isQueued:
+		heap.Remove(&parent.waiting, f.heapIndex)
+	case f.hasWaiters():
+		heap.Push(&parent.waiting, f)
+	}
+}
+
+// advanceTime ends a period, and forgets the flows that have their whole credit. A steady arrival of new flows makes a
+// virtualTime stand still. It then advances by the mean cost of the active children, so that no flow starves. Every
+// child gains that step as credit, so with a fixed step the credit of many children would exceed the capacity.
+func (f *flow) advanceTime() {
+	var totalCost, activeCount time.Duration
+	for _, child := range f.children {
+		if child.periodCost > 0 || child.hasWaiters() {
+			totalCost, activeCount = totalCost+child.periodCost, activeCount+1
+		}
+	}
+	if activeCount == 0 {
+		f.virtualTime += flowCredit
+	} else if !f.hasAdvanced {
+		f.virtualTime += min(totalCost/activeCount, flowCredit)
+	}
+	f.hasAdvanced, f.periodCost = false, 0
 	for name, child := range f.children {
 		if child.advanceTime(); !child.hasWaiters() && len(child.children) == 0 && child.getLead() == -flowCredit {
 			delete(f.children, name)
@@ -128,7 +161,7 @@ type flowHeap []*flow
 func (h flowHeap) Len() int { return len(h) }
 
 func (h flowHeap) Less(a, b int) bool {
-	return cmp.Or(cmp.Compare(h[a].tag, h[b].tag), cmp.Compare(h[a].turnNumber, h[b].turnNumber)) < 0
+	return cmp.Or(cmp.Compare(h[a].getFinishTag(), h[b].getFinishTag()), cmp.Compare(h[a].turnNumber, h[b].turnNumber)) < 0
 }
 
 func (h flowHeap) Swap(a, b int) {

@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"sync"
 	"time"
@@ -19,8 +17,6 @@ var errFull = errors.New("the resource is full")
 // capacity decides how much work a resource admits. The resource's mutex guards it.
 type capacity interface {
 	hasRoom(now time.Time, used usage) bool
-	// chooseBypass returns nil, or leaf or an ancestor if work may start at its expense although the resource is full.
-	chooseBypass(now time.Time, used usage, leaf *flow, work Work) (charged *flow)
 	// recordStart returns work.Cost, or an estimate in place of 0.
 	recordStart(work Work) time.Duration
 	recordEnd(now time.Time, ended Grant, cost time.Duration)
@@ -41,6 +37,8 @@ func (u *usage) add(grant Grant, sign int) {
 type resource struct {
 	mutex    sync.Mutex
 	capacity capacity
+	// window is the capacity if that is the window of a leader, and else nil.
+	window *window
 	// root has flows only since the latest period in which the resource was never full.
 	root        flow
 	isContended bool
@@ -83,7 +81,7 @@ func (g Grant) Finish(cost time.Duration) {
 		r.currentUsed.add(g, -1)
 	}
 	if r.capacity.recordEnd(now, g, cost); g.charged != nil && cost != g.cost {
-		g.charged.addCost(cost - g.cost)
+		g.charged.addCosts(cost-g.cost, 0)
 	}
 }
 
@@ -102,6 +100,9 @@ func (r *resource) lock() (now time.Time) {
 		r.backlogDuration += now.Sub(r.lockTime)
 	}
 	r.lockTime = now
+	if r.window != nil {
+		r.window.stalls.advance(now, r.used.cost, r.window.getUsualThroughput())
+	}
 	if startTime := now.Truncate(period); !startTime.Equal(r.periodStartTime) {
 		if r.root.advanceTime(); !r.isContended {
 			r.root = flow{}
@@ -117,16 +118,17 @@ func (r *resource) lock() (now time.Time) {
 func (r *resource) unlock(now time.Time) {
 	for r.waiterCount > 0 {
 		first := r.root.findFirstWaiter()
-		charged := r.capacity.chooseBypass(now, r.used, first.leaf, first.work)
-		if charged == nil && !r.capacity.hasRoom(now, r.used) {
+		isSparse := !r.hasRoom(now, first.work)
+		if isSparse && (r.window == nil || !r.window.allowsWaiterBypass(now, r.used, first)) {
 			break
 		}
-		first.leaf.serveWaiter(first)
-		r.waiterCount--
-		first.grant = r.startWork(now, first.work, cmp.Or(charged, first.leaf), charged != nil)
-		close(first.admitted)
+		r.runTurn(now, first.leaf.parent, isSparse)
 	}
 	r.mutex.Unlock()
+}
+
+func (r *resource) hasRoom(now time.Time, work Work) bool {
+	return r.capacity.hasRoom(now, r.used) || r.window != nil && r.window.hasStallRoom(now, r.used, work)
 }
 
 // startWork charges a flow, unless that is nil.
@@ -136,43 +138,71 @@ func (r *resource) startWork(now time.Time, work Work, charged *flow, isSparse b
 	r.used.add(grant, 1)
 	r.currentUsed.add(grant, 1)
 	if charged != nil {
-		charged.addCost(grant.cost)
+		charged.addCosts(grant.cost, 0)
 	}
 	return grant
 }
 
-// startOrQueue returns a waiter if work cannot start, or errFull unless it mayWait.
-func (r *resource) startOrQueue(work Work, mayWait bool) (Grant, *waiter, error) {
+// startOrQueue returns a waiter if work cannot start, or errFull if onGrant is nil.
+func (r *resource) startOrQueue(work Work, onGrant func(Grant)) (Grant, *waiter, error) {
 	now := r.lock()
 	defer r.unlock(now)
-	if r.waiterCount == 0 && r.capacity.hasRoom(now, r.used) {
+	if r.waiterCount == 0 && r.hasRoom(now, work) {
+		r.recordArrival(now, work)
 		return r.startWork(now, work, nil, false), nil, nil
 	}
-	leaf := r.root.openLeaf(work)
 	r.isContended = true
-	if charged := r.capacity.chooseBypass(now, r.used, leaf, work); charged != nil || work.IsBlocking {
-		return r.startWork(now, work, cmp.Or(charged, leaf), charged != nil), nil, nil
-	}
-	if !mayWait {
+	leaf := r.openLeaf(now, &work)
+	isSparse := r.window != nil && r.window.allowsBypass(now, r.used, leaf, work)
+	if !isSparse && !work.IsBlocking && onGrant == nil {
 		return Grant{}, nil, errFull
 	}
-	added := &waiter{work: work, leaf: leaf, admitted: make(chan struct{})}
+	if r.recordArrival(now, work); isSparse || work.IsBlocking {
+		grant := r.startWork(now, work, leaf, isSparse)
+		if isSparse && work.loadGroup != loadGroupSteady {
+			chargeBypass(leaf.parent, work.Cost)
+		}
+		return grant, nil, nil
+	}
+	added := &waiter{work: work, leaf: leaf, onGrant: onGrant}
 	leaf.addWaiter(added)
 	r.waiterCount++
 	return Grant{}, added, nil
 }
 
-func (r *resource) waitForGrant(ctx context.Context, added *waiter) (Grant, error) {
-	select {
-	case <-added.admitted:
-		return added.grant, nil
-	case <-ctx.Done():
+// openLeaf sets the loadGroup of work, and returns its flow.
+func (r *resource) openLeaf(now time.Time, work *Work) *flow {
+	weight := 1.0
+	if r.window != nil {
+		if usualCost, isSteady := r.window.storeRates.findSteadyCost(now, *work); isSteady {
+			work.loadGroup, weight = loadGroupSteady, float64(usualCost)/float64(minSteadyCost)
+		}
 	}
+	leaf := r.root.openLeaf(*work)
+	// The weight of a flow with waiters is part of its heap's order.
+	if !leaf.parent.hasWaiters() {
+		leaf.parent.weight = weight
+	}
+	return leaf
+}
+
+func (r *resource) recordArrival(now time.Time, work Work) {
+	if r.window != nil {
+		r.window.recordArrival(now, work)
+	}
+}
+
+// cancelWaiter reports whether canceled was still in the queue.
+func (r *resource) cancelWaiter(canceled *waiter) (isCanceled bool) {
 	defer r.unlock(r.lock())
-	if added.grant.resource != nil {
-		return added.grant, nil
+	if isCanceled = canceled.leaf != nil; isCanceled {
+		r.removeWaiter(canceled)
 	}
-	added.leaf.removeWaiter(added)
+	return isCanceled
+}
+
+func (r *resource) removeWaiter(removed *waiter) {
+	removed.leaf.removeWaiter(removed)
+	removed.leaf = nil
 	r.waiterCount--
-	return Grant{}, context.Cause(ctx)
 }

@@ -3,65 +3,86 @@ package admission
 import "time"
 
 const (
-	// Under overload, a store may push at usualRateFactor times its usual rate, and run usualBurst ahead of that.
-	usualRateFactor = 2
-	usualBurst      = 500 * time.Millisecond
-	// A usual rate is the mean of up to maxSampleCount periods. After minSampleCount, a period counts
-	// with at most usualRateFactor times the mean, so that a burst does not become usual.
-	minSampleCount, maxSampleCount = 2, 60
-	// minUsualCost, for each period, is that of a store whose credit in the fair queue suffices.
-	minUsualCost = flowCredit / 8
+	// loadGroupSteady holds the stores that push at most steadyRateFactor times their usual rate, and run at most
+	// steadyBurst ahead of that. The group gets the same share as all other stores of its tenant together, and divides
+	// it by the usual rates. With an equal share for each store, a burst of many small stores would displace a large one whose load has not changed.
+	loadGroupSteady               = "steady"
+	steadyRateFactor, steadyBurst = 2, 500 * time.Millisecond
+	// A store's usual rate is the mean of up to maxSampleCount periods without a backlog. A period that differs from
+	// it by restartFactor starts a new mean, as after an import or when the store's devices or leader have moved.
+	maxSampleCount, restartFactor = 60, 8
+	// Below minSteadyCost in each period, a store has only its credit in the fair queue. Below minUsualCost, it is forgotten.
+	minSteadyCost, minUsualCost = flowCredit / 4, flowCredit / 16
+	// maxRateDebt is the longest time after which a load that has fallen counts as within its rate again.
+	maxRateDebt = 2 * period
 )
 
-// usualRate is the load of a store that has caused no overload. With equal shares alone, a burst of
-// many small stores would displace a large one whose load has not changed.
-type usualRate struct {
-	// These are the costs of a mean period and of the current one.
-	meanCost, cost time.Duration
-	sampleCount    int
-	// hasExceededShare keeps the current period from raising meanCost, if pushes waited in it.
-	hasExceededShare bool
-	// paidTime is when the work that take has admitted fits the rate.
+// rateDebt measures by how much a load is ahead of an allowed cost for each period.
+type rateDebt struct {
+	// paidTime is when the added work fits that rate.
 	paidTime time.Time
 }
 
-// take reports whether the window hasRoom and cost is within the rate, and if so charges it.
-func (u *usualRate) take(now time.Time, cost time.Duration, hasRoom bool) bool {
-	u.hasExceededShare = true
-	debt := max(u.paidTime.Sub(now), 0).Seconds() + period.Seconds()*cost.Seconds()/(usualRateFactor*u.meanCost.Seconds())
-	if !hasRoom || debt > usualBurst.Seconds() {
-		return false
-	}
-	u.paidTime = now.Add(time.Duration(debt * float64(time.Second)))
-	return true
+// predict returns the debt after a further cost.
+func (d *rateDebt) predict(now time.Time, cost, allowedCost time.Duration) time.Duration {
+	return max(d.paidTime.Sub(now), 0) + time.Duration(float64(period)*float64(cost)/float64(allowedCost))
 }
 
-// exceeds reports whether the cost of the current period is above factor times a known mean.
-func (u *usualRate) exceeds(factor float64) bool {
-	return u.sampleCount >= minSampleCount && float64(u.cost) > factor*float64(u.meanCost)
+func (d *rateDebt) add(now time.Time, cost, allowedCost time.Duration) {
+	d.paidTime = now.Add(min(d.predict(now, cost, allowedCost), maxRateDebt))
 }
 
-func (u *usualRate) finishPeriod(isQuiet bool) {
-	if u.hasExceededShare && !isQuiet {
-		u.cost = min(u.cost, u.meanCost)
-	} else if u.exceeds(usualRateFactor) {
-		u.cost = usualRateFactor * u.meanCost
+// usualRate has the costs of a mean period and of the current one.
+type usualRate struct {
+	meanCost, cost time.Duration
+	sampleCount    int
+}
+
+// addSample ends a period, which gets a weight of at least 1/maxCount in meanCost.
+func (u *usualRate) addSample(maxCount int) {
+	u.sampleCount = min(u.sampleCount+1, maxCount)
+	u.meanCost, u.cost = u.meanCost+(u.cost-u.meanCost)/time.Duration(u.sampleCount), 0
+}
+
+type storeRate struct {
+	usualRate
+	debt rateDebt
+}
+
+// storeRates holds the recently active stores by their IDs. It only orders the fair queue, and never widens a window.
+type storeRates map[string]*storeRate
+
+func (r storeRates) recordArrival(now time.Time, work Work) {
+	rate := r[work.StoreID]
+	if rate == nil {
+		rate = &storeRate{}
+		r[work.StoreID] = rate
 	}
-	u.sampleCount = min(u.sampleCount+1, maxSampleCount)
-	u.meanCost += (u.cost - u.meanCost) / time.Duration(u.sampleCount)
-	if u.cost, u.hasExceededShare = 0, false; u.meanCost < minUsualCost {
-		*u = usualRate{}
+	if rate.cost += work.Cost; rate.meanCost >= minSteadyCost {
+		rate.debt.add(now, work.Cost, steadyRateFactor*rate.meanCost)
 	}
 }
 
-// usualRates holds the recently active stores by their IDs.
-type usualRates map[string]*usualRate
-
-func (r usualRates) open(storeID string) *usualRate {
-	opened := r[storeID]
-	if opened == nil {
-		opened = &usualRate{}
-		r[storeID] = opened
+// findSteadyCost returns the usual cost of a period, if the store is steady and stays so with work.
+func (r storeRates) findSteadyCost(now time.Time, work Work) (usualCost time.Duration, isSteady bool) {
+	rate := r[work.StoreID]
+	if rate == nil || rate.meanCost < minSteadyCost {
+		return 0, false
 	}
-	return opened
+	return rate.meanCost, rate.debt.predict(now, work.Cost, steadyRateFactor*rate.meanCost) <= steadyBurst
+}
+
+// finishPeriod raises a rate only after a period that isQuiet, so that an overload does not become usual.
+func (r storeRates) finishPeriod(isQuiet bool) {
+	for storeID, rate := range r {
+		if isQuiet && restartFactor*min(rate.cost, rate.meanCost) < max(rate.cost, rate.meanCost) {
+			rate.sampleCount, rate.debt = 0, rateDebt{}
+		}
+		if isQuiet || rate.cost == 0 {
+			rate.addSample(maxSampleCount)
+		}
+		if rate.cost = 0; rate.meanCost < minUsualCost {
+			delete(r, storeID)
+		}
+	}
 }

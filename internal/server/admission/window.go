@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"time"
 
 	"github.com/wistera/lineal/internal/core/pacing"
@@ -12,9 +11,6 @@ const (
 	// for the batches of its highest rate. A slow leader gets baseDelayFactor times its baseDelay, so that
 	// its next batch is ready when one ends, plus minQueueDelay and the wait for its epoch.
 	targetDelay, minQueueDelay, baseDelayFactor = 50 * time.Millisecond, 15 * time.Millisecond, 2
-	// While pushes wait, stores below their share may add sparseDelay, which outlasts a stall of a disk or
-	// a process, and stores within their usual rate usualDelay. Until then, both may add steadyDelay.
-	sparseDelay, usualDelay, steadyDelay = 500 * time.Millisecond, 125 * time.Millisecond, 1500 * time.Millisecond
 	// minWindow is the cost of about 50 events. It grows with the target.
 	minWindow = 2 * time.Millisecond
 	// In one round trip, a window shrinks by at most reductionGain. That of a slow leader may double. Others
@@ -23,25 +19,19 @@ const (
 	// minThroughput, for each period, is assumed of a leader that has had no recent pushes.
 	// Below busyThroughput, a load is too small to explain a delay that a probe does not remove.
 	minThroughput, busyThroughput = 100 * time.Millisecond, 150 * time.Millisecond
-	// A leader that commits risenLoadFactor times its usual load is not too slow for that. An overload becomes
-	// usual only over overloadSampleCount periods, after which a leader that it has slowed gets a longer target.
-	risenLoadFactor, overloadSampleCount = 1.25, 300
+	// The usual throughput is the mean load of quietSampleCount periods without a backlog. A longer memory would be wrong after
+	// devices or leaders have moved. An overload becomes usual only over overloadSampleCount periods.
+	quietSampleCount, overloadSampleCount = 3, 300
+	// A leader that commits risenLoadFactor times its usual throughput is not too slow for that.
+	// Up to unchangedLoadFactor, a load counts as unchanged.
+	risenLoadFactor, unchangedLoadFactor = 1.25, 1.1
+	// A delay that stalls explain is a fault from minFaultDelay. Another node's overload may cause a shorter one.
+	minFaultDelay = 200 * time.Millisecond
+	// maxLivePushCost is that of about 100 events.
+	maxLivePushCost = 4 * time.Millisecond
 	// A probe divides the window by probeDivisor for probeTargetCount target delays, in each probePeriodCount-th period.
 	probeDivisor, probeTargetCount, probePeriodCount = 6, 4, 4
-	// maxUnprobedDelay bounds the queue of a load that exceeds the capacity too slowly to fill the window.
-	maxUnprobedDelay = 500 * time.Millisecond
 )
-
-// meanDelay is that of the commits in some interval.
-type meanDelay struct {
-	value time.Duration
-	count int
-}
-
-func (m *meanDelay) add(delay time.Duration) {
-	m.count++
-	m.value += (delay - m.value) / time.Duration(m.count)
-}
 
 // window is the capacity of one leader: the cost of the pushes that may be between their admission and
 // their receipt. It grows while they take less than the target delay, and shrinks while they take
@@ -49,56 +39,34 @@ func (m *meanDelay) add(delay time.Duration) {
 type window struct {
 	getEpochLength func() time.Duration
 	limit          time.Duration
-	usualRates     usualRates
-	// totalRate is that of all stores.
-	totalRate usualRate
-	// throughput is the recent cost of receipts for each period, and completedCost that of the current one.
-	throughput, completedCost time.Duration
-	// isBacklogged means that pushes waited for most of the previous period.
-	isBacklogged bool
-	// baseDelay is the delay beyond half a usual epoch that a smaller window would not remove, as of a slow disk, a distant
-	// majority or a host that takes the processors. It is a mean, because such a delay varies widely.
-	baseDelay   time.Duration
-	periodDelay meanDelay
-	// measurements of baseDelay, the latest first. It is their median, since one garbage collection can fill a probe.
-	measurements [3]meanDelay
-	// The latest probe admits probeLimit until probeEndTime. Its result is at most maxProbeDelay.
-	probeStartTime, probeEndTime time.Time
-	probeLimit, maxProbeDelay    time.Duration
+	base           baseDelay
+	stalls         stallMeter
+	storeRates     storeRates
+	// load is the cost of the arrivals, and completedCost that of the current period's receipts.
+	load          usualRate
+	completedCost time.Duration
+	periodDelay   meanDelay
+	// isOverloaded means that the previous period had a backlog, or a long delay without a stall.
+	isOverloaded bool
 }
 
 func newWindow(getEpochLength func() time.Duration) *window {
-	w := &window{getEpochLength: getEpochLength, limit: minWindow, usualRates: usualRates{}}
-	w.startProbe(time.Now(), math.MaxInt64)
+	w := &window{getEpochLength: getEpochLength, limit: minWindow, storeRates: storeRates{}}
+	w.startProbe(time.Now(), noMaxDelay)
 	return w
 }
 
+func newWindowResource(getEpochLength func() time.Duration) *resource {
+	w := newWindow(getEpochLength)
+	return &resource{capacity: w, window: w}
+}
+
 func (w *window) startProbe(now time.Time, maxDelay time.Duration) {
-	// The pushes of a probe without a result may still be in flight.
-	if w.measurements[0].count > 0 {
-		w.probeStartTime = now
-	}
-	w.probeEndTime = now.Add(min(probeTargetCount*w.getTarget(), period))
-	w.probeLimit, w.maxProbeDelay = w.limit/probeDivisor, maxDelay
-	w.addMeasurement(meanDelay{})
-}
-
-func (w *window) addMeasurement(added meanDelay) {
-	if w.measurements[0].count > 0 {
-		copy(w.measurements[1:], w.measurements[:])
-	}
-	w.measurements[0] = added
-}
-
-func (w *window) updateBaseDelay() {
-	a, b, c := w.measurements[0].value, w.measurements[1].value, w.measurements[2].value
-	if w.baseDelay = max(min(a, b), min(max(a, b), c)); w.measurements[2].count == 0 {
-		w.baseDelay = a
-	}
+	w.base.startProbe(now, min(probeTargetCount*w.getTarget(), period), w.limit/probeDivisor, maxDelay)
 }
 
 func (w *window) getTarget() time.Duration {
-	return max(targetDelay, minQueueDelay+baseDelayFactor*w.baseDelay+w.getEpochWait())
+	return max(targetDelay, minQueueDelay+baseDelayFactor*w.base.value+w.getEpochWait())
 }
 
 // getEpochWait returns the mean wait for the end of a usual epoch. Longer ones result from queues.
@@ -107,65 +75,58 @@ func (w *window) getEpochWait() time.Duration {
 }
 
 func (w *window) getLimit(now time.Time) time.Duration {
-	if now.Before(w.probeEndTime) {
-		return w.probeLimit
+	if w.base.isProbing(now) {
+		return w.base.probeLimit
 	}
 	return w.limit
+}
+
+func (w *window) getUsualThroughput() time.Duration { return max(w.load.meanCost, minThroughput) }
+
+// estimateUsualCost returns the cost that the leader usually completes in duration.
+func (w *window) estimateUsualCost(duration time.Duration) time.Duration {
+	return time.Duration(float64(w.getUsualThroughput()) * duration.Seconds() / period.Seconds())
 }
 
 func (w *window) hasRoom(now time.Time, used usage) bool {
 	return used.cost == used.sparseCost || used.cost < w.getLimit(now)
 }
 
-// chooseBypass keeps stores below their share or their usual rate from waiting for the next receipt, or behind one
-// large push. A load that has not risen is not the cause of a longer delay, so it also passes a window that is too small.
-func (w *window) chooseBypass(now time.Time, used usage, leaf *flow, work Work) (charged *flow) {
-	isWithin := func(delay time.Duration) bool {
-		if !w.isBacklogged {
-			delay = steadyDelay
-		}
-		return used.sparseCost < w.getLimit(now)+time.Duration(float64(w.throughput)*(delay+w.baseDelay).Seconds()/period.Seconds())
+// hasStallRoom allows for the pushes that a stall accumulates, so that a fault does not throttle a load that has
+// not risen. It excludes the blocks of an import, which would fill any room.
+func (w *window) hasStallRoom(now time.Time, used usage, work Work) bool {
+	// The first probe of a window must not delay its first pushes.
+	isRemeasuring := w.base.isProbing(now) && w.base.measurements[1].count > 0
+	if w.isOverloaded || isRemeasuring || w.stalls.hasLoadRisen(now) || work.Cost > maxLivePushCost {
+		return false
 	}
-	store, tenant := leaf.parent, leaf.parent.parent
-	switch waitingTenants := tenant.parent.waiting; {
-	case !isWithin(sparseDelay), len(waitingTenants) > 0 && tenant.tag > waitingTenants[0].tag+w.limit:
-		return nil
-	case store.getLead()+work.Cost <= -flowCredit/4:
-		return leaf
-	case w.isBacklogged && w.baseDelay > usualDelay && now.Before(w.probeEndTime):
-		// A load that has grown slowly is usual, and would keep the queue that the probe must remove.
-		return nil
-	case w.usualRates.open(work.StoreID).take(now, work.Cost, isWithin(usualDelay)):
-		return tenant
-	}
-	return nil
+	return used.cost < w.estimateUsualCost(max(w.getTarget(), w.stalls.getToleratedDelay()))
 }
 
-func (w *window) recordStart(work Work) time.Duration {
-	w.usualRates.open(work.StoreID).cost += work.Cost
-	w.totalRate.cost += work.Cost
-	return work.Cost
+func (w *window) recordArrival(now time.Time, work Work) {
+	w.load.cost += work.Cost
+	w.storeRates.recordArrival(now, work)
+	w.stalls.recordArrival(now, work.Cost, w.getUsualThroughput())
 }
+
+func (w *window) recordStart(work Work) time.Duration { return work.Cost }
 
 func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 	if cost == 0 {
 		return
 	}
 	w.completedCost += cost
+	w.stalls.recordReceipt(cost, w.getUsualThroughput())
 	delay := now.Sub(ended.startTime)
-	isProbe := !ended.startTime.Before(w.probeStartTime) && ended.startTime.Before(w.probeEndTime)
 	if sample := max(delay-w.getEpochWait(), 0); ended.isCommitted {
-		if w.periodDelay.add(sample); isProbe && ended.usedBefore.cost-ended.usedBefore.sparseCost < w.probeLimit {
-			w.measurements[0].add(sample)
-			w.measurements[0].value = min(w.measurements[0].value, w.maxProbeDelay)
-			w.updateBaseDelay()
-		}
+		w.periodDelay.add(sample)
+		w.base.recordCommit(ended, sample)
 	}
 	weight, target := float64(min(cost, w.limit)), w.getTarget()
 	var change float64
 	// A window that is mostly empty proves nothing.
 	if usedShare := min(float64(ended.usedBefore.cost+cost)/float64(w.limit), 1); usedShare >= 0.5 {
-		slack := usedShare * min(max(float64(target-delay)/float64(target-w.baseDelay), 0), 1)
+		slack := usedShare * min(max(float64(target-delay)/float64(target-w.base.value), 0), 1)
 		if change = slack * slack; target == targetDelay {
 			change *= cautiousGain
 		}
@@ -176,39 +137,51 @@ func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 	w.limit = max(w.limit+time.Duration(weight*change), target/(targetDelay/minWindow))
 }
 
-// startPeriod measures baseDelay again. A full window hides it, and needs a probe.
-// Periods follow the wall clock, so all nodes probe at the same time.
+// startPeriod takes the measurements of the period that has ended.
 func (w *window) startPeriod(now time.Time, backlogShare float64) {
-	isQuiet := backlogShare < 0.25
-	isFalling := w.baseDelay > minQueueDelay && w.measurements[0].value < max(w.baseDelay, w.measurements[2].value)*2/3
-	for storeID, rate := range w.usualRates {
-		if rate.finishPeriod(isQuiet); rate.meanCost == 0 {
-			delete(w.usualRates, storeID)
-		}
+	isQuiet, isBacklogged := backlogShare < 0.25, backlogShare > 0.75
+	explainedDelay := w.stalls.getExplainedDelay(float64(w.load.cost) <= unchangedLoadFactor*float64(w.getUsualThroughput()))
+	hasQueue := w.periodDelay.value > max(w.getTarget(), explainedDelay)
+	w.isOverloaded = isBacklogged || hasQueue
+	if isQuiet && w.periodDelay.count > 0 {
+		w.base.addMeasurement(meanDelay{min(w.periodDelay.value, max(w.base.value, explainedDelay)), w.periodDelay.count})
+	} else if isBacklogged || !isQuiet && now.Unix()%probePeriodCount == 0 {
+		w.probeIfDue(now)
 	}
-	// A load that has risen may cause its own delay, even if nothing waits.
-	maxDelay, maxProbeDelay := max(w.baseDelay, maxUnprobedDelay), time.Duration(math.MaxInt64)
-	if w.totalRate.exceeds(risenLoadFactor) {
-		// Small pushes cause replays and collections that outlast a probe. Imports do not, and always start as a risen load.
-		if maxDelay = w.baseDelay; w.completedCost > busyThroughput && w.completedCost < minWindow*time.Duration(w.periodDelay.count) {
-			maxProbeDelay = w.baseDelay
-		}
-	}
-	if total := &w.totalRate; isQuiet {
-		total.finishPeriod(isQuiet)
+	// A leader that stalls from the start has no quiet period.
+	if isQuiet && !hasQueue || w.load.sampleCount < quietSampleCount && explainedDelay > minFaultDelay {
+		w.acceptLoad()
 	} else {
-		total.meanCost, total.cost = total.meanCost+(total.cost-total.meanCost)/overloadSampleCount, 0
+		w.load.meanCost, w.load.cost = w.load.meanCost+(w.completedCost-w.load.meanCost)/overloadSampleCount, 0
 	}
-	switch w.isBacklogged = backlogShare > 0.75; {
-	case isQuiet && w.periodDelay.count > 0:
-		w.periodDelay.value = min(w.periodDelay.value, maxDelay)
-		w.addMeasurement(w.periodDelay)
-		w.updateBaseDelay()
-	case w.isBacklogged && (now.Unix()%probePeriodCount == 0 || w.periodDelay.value > w.getTarget()*3/2):
-		w.startProbe(now, maxProbeDelay)
-	case w.isBacklogged && isFalling:
-		// Other nodes may not probe now, and their queue must not raise the target.
-		w.startProbe(now, w.baseDelay)
+	if isQuiet {
+		// An unused limit, as after an import, halves in each period down to the cost of two target delays.
+		w.limit = min(w.limit, max(w.limit/2, w.estimateUsualCost(2*w.getTarget())))
 	}
-	w.throughput, w.completedCost, w.periodDelay = max(w.throughput/2, w.completedCost, minThroughput), 0, meanDelay{}
+	w.storeRates.finishPeriod(isQuiet)
+	w.stalls.startPeriod()
+	w.completedCost, w.periodDelay = 0, meanDelay{}
+}
+
+// acceptLoad makes the arrivals of the current period part of the usual load. After an idle one, that is unknown.
+func (w *window) acceptLoad() {
+	if w.stalls.acceptLoad(); w.load.cost == 0 {
+		w.load = usualRate{}
+	} else {
+		w.load.addSample(quietSampleCount)
+	}
+}
+
+// probeIfDue measures the base delay, which a full window hides. Periods follow the wall clock, so all nodes probe at the same time.
+func (w *window) probeIfDue(now time.Time) {
+	// Small pushes cause replays and collections that outlast a probe. Imports do not, and always start as a risen load.
+	hasRisen := w.load.sampleCount >= quietSampleCount && float64(w.completedCost) > risenLoadFactor*float64(w.load.meanCost)
+	mayRise := !hasRisen || w.completedCost <= busyThroughput || w.completedCost >= minWindow*time.Duration(w.periodDelay.count)
+	switch isDue := now.Unix()%probePeriodCount == 0 || w.periodDelay.value > w.getTarget()*3/2; {
+	case isDue && mayRise:
+		w.startProbe(now, noMaxDelay)
+	case isDue, w.base.isFalling():
+		// Outside the schedule, other nodes may not probe, and their queue must not raise the target.
+		w.startProbe(now, w.base.value)
+	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/pacing"
 )
 
@@ -129,7 +128,7 @@ func TestOnlyARisenLoadOfSmallPushesCannotRaiseItsTargetByProbes(t *testing.T) {
 		"import":    {100 * time.Millisecond, 400 * time.Millisecond, 20 * time.Millisecond, minQueueDelay + 2*delay},
 	} {
 		w, now := newWindow(congestedNode{}.GetEpochLength), time.Now().Add(period)
-		w.totalRate = usualRate{meanCost: load.usualCost, sampleCount: maxSampleCount}
+		w.load = usualRate{meanCost: load.usualCost, sampleCount: maxSampleCount}
 		for range 5 {
 			for range load.cost / load.pushCost {
 				w.recordStart(Work{Cost: load.pushCost})
@@ -146,7 +145,7 @@ func TestOnlyARisenLoadOfSmallPushesCannotRaiseItsTargetByProbes(t *testing.T) {
 func TestOverloadOfSmallPushesRaisesItsTargetOnlyAfterMinutes(t *testing.T) {
 	const usualCost, cost, pushCost, delay = 150 * time.Millisecond, 220 * time.Millisecond, time.Millisecond, 200 * time.Millisecond
 	w, now := newWindow(congestedNode{}.GetEpochLength), time.Now().Add(period)
-	w.totalRate = usualRate{meanCost: usualCost, sampleCount: 10}
+	w.load = usualRate{meanCost: usualCost, sampleCount: 10}
 	for elapsed := time.Duration(0); elapsed < 10*time.Minute; elapsed += period {
 		if elapsed <= time.Minute {
 			require.Equal(t, targetDelay, w.getTarget(), "after %v", elapsed)
@@ -160,6 +159,8 @@ func TestOverloadOfSmallPushesRaisesItsTargetOnlyAfterMinutes(t *testing.T) {
 	}
 	require.Equal(t, minQueueDelay+baseDelayFactor*delay, w.getTarget())
 }
+
+const maxGradualDelay = 500 * time.Millisecond
 
 // runGradualOverload starts at 85% of a leader's capacity, and adds 1.7% of it each second. It returns the bystanders' result.
 func runGradualOverload(s *simulation) *result {
@@ -176,14 +177,13 @@ func runGradualOverload(s *simulation) *result {
 // Every store stays within twice its usual rate, so only a probe can show that the delay is a queue.
 func TestDelayFallsAfterAGradualOverload(t *testing.T) {
 	runSimulation(t, 100*time.Second, 20*time.Second, func(t *testing.T, s *simulation) {
-		require.Less(t, runGradualOverload(s).getDelay(0.5), sparseDelay)
+		require.Less(t, runGradualOverload(s).getDelay(0.5), maxGradualDelay)
 	})
 }
 
-func TestKnownBugGradualOverloadDoesNotDelayBystanders(t *testing.T) {
-	knownbug.ExpectFailure(t, "K478", `is not less than "500ms"`)
+func TestGradualOverloadDoesNotDelayBystanders(t *testing.T) {
 	runSimulation(t, 0, 2*time.Minute, func(t *testing.T, s *simulation) {
-		require.Less(t, runGradualOverload(s).getDelay(0.99), sparseDelay)
+		require.Less(t, runGradualOverload(s).getDelay(0.99), maxGradualDelay)
 	})
 }
 
@@ -198,5 +198,42 @@ func TestTargetReturnsAfterASlowDiskRecoversUnderOverload(t *testing.T) {
 		leader.mutex.Unlock()
 		s.clients.Wait()
 		require.Less(t, bystanders.getDelay(0.99), maxBystanderDelay)
+	})
+}
+
+// A node that starts behind the queue of another takes that for the base delay, until all probe together.
+func TestNodesThatStartInTurnDoNotRaiseEachOthersTargets(t *testing.T) {
+	for _, interval := range []time.Duration{400 * time.Millisecond, 1900 * time.Millisecond, 3300 * time.Millisecond} {
+		runSimulation(t, 40*time.Second, testDuration, func(t *testing.T, s *simulation) {
+			leader := &testLeader{speed: 0.5, latency: 5 * time.Millisecond}
+			bystanders := s.startClients(clientGroup{work: newPush("bystander", 1), storeCount: 20, clientCount: 1, pause: time.Second, leader: leader})
+			for range 3 {
+				controller := New(congestedNode{}, 4)
+				defer controller.Close()
+				s.startClients(clientGroup{work: newPush("", 40), storeCount: 10, clientCount: 30, leader: leader, controller: controller})
+				time.Sleep(interval)
+			}
+			s.clients.Wait()
+			require.Less(t, bystanders.getDelay(0.99), maxGradualDelay, "interval %v", interval)
+		})
+	}
+}
+
+// Leaders and devices move in a fault, so a node's load for one leader may have been much lower until recently.
+func TestEarlierLoadDoesNotThrottleASteadyOneInAFault(t *testing.T) {
+	const historyDuration, faultTime, latency = 135 * time.Second, 145 * time.Second, 200 * time.Millisecond
+	runSimulation(t, faultTime, 2300*time.Millisecond, func(t *testing.T, s *simulation) {
+		leader := &testLeader{speed: 2, latency: 2 * time.Millisecond}
+		depot := clientGroup{work: newPush("depot", 1), storeCount: 1, clientCount: 200, pause: 3 * time.Second, leader: leader}
+		s.startClients(depot)
+		time.Sleep(historyDuration)
+		depot.work.ClientID, depot.clientCount = "moved", 5000
+		moved := s.startClients(depot)
+		time.Sleep(faultTime - historyDuration)
+		leader.mutex.Lock()
+		leader.latency = latency
+		leader.mutex.Unlock()
+		s.clients.Wait()
+		require.Less(t, moved.getDelay(0.99), latency+maxBystanderDelay/5)
 	})
 }

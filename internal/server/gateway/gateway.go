@@ -46,6 +46,7 @@ type Gateway struct {
 	scheduler                *scheduler.Scheduler
 	poller                   *rawsocket.Poller
 	admission                *admission.Controller
+	notices                  noticeQueue
 	limiter                  *admission.PushLimiter
 	streams, filteredStreams delivery.StreamPool
 	flushes                  flushQueue

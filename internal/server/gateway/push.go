@@ -51,8 +51,18 @@ type deferral struct {
 	// backlogDeadline is when the pushes stop waiting as catch-up, or zero.
 	backlogDeadline time.Time
 	reservation     memory.Reservation
-	notice          *time.Timer
-	cancel          context.CancelFunc
+	// batch is the next one. stopWait ends its wait, and repeatedNotice is nil until the first notice.
+	batch          deferredBatch
+	stopWait       func()
+	repeatedNotice *time.Timer
+}
+
+// deferredBatch describes the first pushCount pushes of a deferral, which wait together.
+type deferredBatch struct {
+	pushCount int
+	// freeSize is the size in bytes of further records that may join it through ticket.
+	freeSize int
+	ticket   admission.Ticket
 }
 
 // forward sends a Push or Replay of chain to the leader, or defers it.
@@ -120,7 +130,8 @@ func (c *connection) admitBlocking(work admission.Work) backend.ReceiptFunc {
 }
 
 func (c *connection) handlePush(message *wire.ClientMessage, push *wire.Push) {
-	if c.deferral == nil {
+	isFirst := c.deferral == nil
+	if isFirst {
 		isReturning := !c.hasForwarded || c.backlogEndSeq > 0 && c.catchUp.Load() != nil
 		isBacklog := isReturning && len(push.GetVersions()) > maxLivePushCount
 		if !isBacklog && c.trySend(message, push) {
@@ -128,8 +139,29 @@ func (c *connection) handlePush(message *wire.ClientMessage, push *wire.Push) {
 		}
 		c.startDeferral(isBacklog)
 	}
-	c.deferral.pushes = append(c.deferral.pushes, push)
-	c.reserveDeferral(c.deferral.reservation.Size() + push.EstimateMemory())
+	current := c.deferral
+	current.pushes = append(current.pushes, push)
+	switch c.reserveDeferral(current.reservation.Size() + push.EstimateMemory()); {
+	case c.deferral != current:
+	case isFirst:
+		c.queueBatch(current)
+	case current.batch.pushCount == len(current.pushes)-1:
+		c.extendBatch(&current.batch, push)
+	}
+}
+
+// extendBatch adds push to batch if that still waits, so that push needs no later turn of its store.
+func (c *connection) extendBatch(batch *deferredBatch, push *wire.Push) {
+	eventCount, size := wire.MeasureVersions(push.GetVersions())
+	cost := admission.EstimatePushCost(eventCount, size) - admission.EstimatePushCost(0, 0)
+	if size > batch.freeSize || !batch.ticket.AddCost(cost) {
+		return
+	}
+	if c.chargeRate(push) > 0 {
+		batch.ticket.AddCost(-cost)
+		return
+	}
+	batch.pushCount, batch.freeSize = batch.pushCount+1, batch.freeSize-size
 }
 
 func (c *connection) trySend(message *wire.ClientMessage, push *wire.Push) (isSent bool) {
@@ -158,57 +190,70 @@ func (c *connection) sendToLeader(message *wire.ClientMessage, onReceipt backend
 }
 
 func (c *connection) startDeferral(isBacklog bool) {
-	ctx, cancel := context.WithCancel(context.Background())
-	started := &deferral{
-		chain: c.lastChain, code: wire.CodeOverloaded, cancel: cancel,
+	c.deferral = &deferral{
+		chain: c.lastChain, stopWait: func() {},
 		reservation: c.gateway.memory.incoming.NewGroupReservation(c.feed.storeID, c.shareName),
 	}
 	if isBacklog {
-		started.backlogDeadline = time.Now().Add(backlogTimeout)
+		c.deferral.backlogDeadline = time.Now().Add(backlogTimeout)
 	}
-	started.notice = time.AfterFunc(noticeDelay, func() {
-		c.pushMutex.Lock()
-		defer c.pushMutex.Unlock()
-		if c.deferral == started {
-			c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Deferral{Deferral: &wire.Deferral{Chain: started.chain, Code: started.code}}})
-			started.notice.Reset(noticeInterval)
-		}
-	})
-	c.deferral = started
+	c.gateway.notices.addNotice(c, c.deferral)
+}
+
+// sendNotice tells the device of current, unless that has ended.
+func (c *connection) sendNotice(current *deferral) {
+	c.pushMutex.Lock()
+	defer c.pushMutex.Unlock()
+	if c.deferral == current {
+		c.sendMessage(&wire.ServerMessage{Body: &wire.ServerMessage_Deferral{Deferral: &wire.Deferral{Chain: current.chain, Code: current.code}}})
+		current.repeatedNotice = time.AfterFunc(noticeInterval, func() { c.sendNotice(current) })
+	}
+}
+
+// queueBatch starts the wait of the next pushes of current. It requires c.pushMutex.
+func (c *connection) queueBatch(current *deferral) {
+	g := c.gateway
+	clientCount := max(g.admission.CountWaitingClients(c.describeWork(0, 0)), fullBatchClientCount)
+	maxSize := int(float32(max(maxBatchSize*fullBatchClientCount/clientCount, minBatchSize)) / max(c.batchDivisor, 1))
+	current.batch = deferredBatch{pushCount: current.pushes.SplitBatch(maxSize)}
+	joined := &wire.Push{Chain: current.chain}
+	for _, push := range current.pushes[:current.batch.pushCount] {
+		joined.Versions = append(joined.Versions, push.GetVersions()...)
+	}
+	if retryAfter := c.chargeRate(joined); retryAfter > 0 {
+		timer := time.AfterFunc(retryAfter, func() {
+			c.pushMutex.Lock()
+			defer c.pushMutex.Unlock()
+			if c.deferral == current {
+				c.queueBatch(current)
+			}
+		})
+		current.code, current.stopWait = wire.CodeRateLimited, func() { timer.Stop() }
+		return
+	}
+
+	eventCount, size := wire.MeasureVersions(joined.GetVersions())
+	work, startTime := c.describeWork(eventCount, size), time.Now()
+	if current.code = wire.CodeOverloaded; !work.IsLarge && !startTime.Before(current.backlogDeadline) {
+		ticket := g.admission.Enqueue(work, func(grant admission.Grant) { c.forwardBatch(current, work, grant, startTime, false) })
+		current.batch.ticket, current.batch.freeSize, current.stopWait = ticket, maxSize-size, ticket.Cancel
+		return
+	}
+	// These wait in two queues in turn.
+	ctx, cancel := context.WithCancel(context.Background())
+	current.stopWait = cancel
 	go func() {
-		c.pushMutex.Lock()
-		defer c.pushMutex.Unlock()
-		for c.deferral == started {
-			c.forwardBatch(ctx, started)
+		defer cancel()
+		if grant, isBacklog, err := g.admitBatch(ctx, work, current.backlogDeadline); err == nil {
+			c.forwardBatch(current, work, grant, startTime, isBacklog)
 		}
 	}()
 }
 
-// forwardBatch releases c.pushMutex while it waits. ctx ends together with current.
-func (c *connection) forwardBatch(ctx context.Context, current *deferral) {
-	g := c.gateway
-	clientCount := max(g.admission.CountWaitingClients(c.describeWork(0, 0)), fullBatchClientCount)
-	pushCount := current.pushes.SplitBatch(int(float32(max(maxBatchSize*fullBatchClientCount/clientCount, minBatchSize)) / max(c.batchDivisor, 1)))
-	batch := &wire.Push{Chain: current.chain}
-	for _, push := range current.pushes[:pushCount] {
-		batch.Versions = append(batch.Versions, push.GetVersions()...)
-	}
-	work, retryAfter := c.describeWork(wire.MeasureVersions(batch.GetVersions())), c.chargeRate(batch)
-	if current.code = wire.CodeOverloaded; retryAfter > 0 {
-		current.code = wire.CodeRateLimited
-	}
-
-	c.pushMutex.Unlock()
-	if retryAfter > 0 {
-		_ = sleep(ctx, retryAfter) // The caller notices the end of the deferral.
-		c.pushMutex.Lock()
-		return
-	}
-	startTime := time.Now()
-	grant, isBacklog, err := g.admitBatch(ctx, work, current.backlogDeadline)
-	if c.pushMutex.Lock(); err != nil {
-		return
-	}
+// forwardBatch sends current.batch, whose work has waited for grant since startTime.
+func (c *connection) forwardBatch(current *deferral, work admission.Work, grant admission.Grant, startTime time.Time, isBacklog bool) {
+	c.pushMutex.Lock()
+	defer c.pushMutex.Unlock()
 	onReceipt := grant.RecordReceipt
 	if c.deferral != current {
 		onReceipt(sequencer.ReceiptLost)
@@ -222,6 +267,7 @@ func (c *connection) forwardBatch(ctx context.Context, current *deferral) {
 	}
 	// The wait may have outlasted the time for which a push keeps a device with batches live.
 	c.advanceContact(time.Now(), true)
+	pushCount := current.batch.pushCount
 	for index, push := range current.pushes[:pushCount] {
 		var onPushReceipt backend.ReceiptFunc
 		if index == pushCount-1 {
@@ -233,6 +279,7 @@ func (c *connection) forwardBatch(ctx context.Context, current *deferral) {
 		c.endDeferral()
 	} else {
 		current.reservation.Resize(current.measureMemory())
+		c.queueBatch(current)
 	}
 }
 
@@ -274,8 +321,9 @@ func (c *connection) reserveDeferral(size int) {
 func (c *connection) endDeferral() {
 	if ended := c.deferral; ended != nil {
 		c.deferral = nil
-		ended.cancel()
-		ended.notice.Stop()
+		if ended.stopWait(); ended.repeatedNotice != nil {
+			ended.repeatedNotice.Stop()
+		}
 		ended.reservation.Release()
 	}
 }
