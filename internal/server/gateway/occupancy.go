@@ -36,11 +36,6 @@ type Occupancy struct {
 // ShouldSpill reports whether the node has too many devices for the rest of its replica set to take them alone.
 func (o Occupancy) ShouldSpill() bool { return o.Count > min(minSpillCount, o.Limit/spillDivisor) }
 
-// IsEmptierThan reports whether the used share of the limit is at least a reserveDivisor-th below that of other.
-func (o Occupancy) IsEmptierThan(other Occupancy) bool {
-	return int64(o.Count+o.Limit/reserveDivisor)*int64(other.Limit) <= int64(other.Count)*int64(o.Limit)
-}
-
 // IsFull reports whether the node accepts no further device.
 func (o Occupancy) IsFull() bool { return o.Count >= o.Limit }
 

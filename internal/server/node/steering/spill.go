@@ -20,6 +20,8 @@ import (
 const (
 	// spillNodeCount gives each about a second of handshakes. More would each add a busy peer to the stores' leaders.
 	spillNodeCount = 16
+	// A replica gets about a replicaShareDivisor-th of the stores of a spill node, because it also takes over leaderships and large stores.
+	replicaShareDivisor = 4
 	// maxFailoverURLCount leaves a device two further choices. Then it uses its app's URLs.
 	maxFailoverURLCount = 3
 	// A connecting device waits for at most maxGrantCallCount calls and grantTimeout, before it dials a second node.
@@ -76,17 +78,22 @@ func (s *Steering) listSpillNodes() []placement.Node {
 }
 
 // sortForStore gives all devices of a store the same order, so that they share a subscription wherever they go.
-func sortForStore(nodes []placement.Node, storeID string) {
-	slices.SortFunc(nodes, func(first, second placement.Node) int {
-		return cmp.Compare(xxh3.HashStringSeed(storeID, first.ID), xxh3.HashStringSeed(storeID, second.ID))
-	})
+// The first replicaCount nodes come first for fewer stores.
+func sortForStore(nodes []placement.Node, replicaCount int, storeID string) {
+	ranks := make(map[uint64]uint64, len(nodes))
+	for index, member := range nodes {
+		if ranks[member.ID] = xxh3.HashStringSeed(storeID, member.ID); index >= replicaCount {
+			ranks[member.ID] /= replicaShareDivisor
+		}
+	}
+	slices.SortFunc(nodes, func(first, second placement.Node) int { return cmp.Compare(ranks[first.ID], ranks[second.ID]) })
 }
 
 func (s *Steering) ListFailoverURLs(storeID string, shouldSpill bool, isAllowed gateway.URLFilter) (urls []string) {
 	targets := s.listLiveTargets(storeID, isAllowed)
 	if replicaCount := len(targets); shouldSpill {
 		if targets = s.appendTargets(targets, s.listSpillNodes(), isAllowed); len(targets) > replicaCount {
-			sortForStore(targets, storeID)
+			sortForStore(targets, replicaCount, storeID)
 			targets = targets[:min(len(targets), maxFailoverURLCount)]
 		}
 	}
@@ -118,7 +125,7 @@ func (s *Steering) FindReplicaURL(storeID string, isAllowed gateway.URLFilter) s
 // RequestAnyNode asks the replicas, then the spill nodes, and then all others.
 func (s *Steering) RequestAnyNode(storeID string, isAllowed gateway.URLFilter) string {
 	spill, others := slices.Clone(s.listSpillNodes()), s.env.Placement.Load().Nodes()
-	sortForStore(spill, storeID)
+	sortForStore(spill, 0, storeID)
 	rand.Shuffle(len(others), func(first, second int) { others[first], others[second] = others[second], others[first] })
 	others = slices.DeleteFunc(others, func(member placement.Node) bool { return member.State != placement.NodeActive })
 	if isAllowed == nil {
@@ -183,5 +190,5 @@ type grantRequest struct {
 func (s *Steering) takesSmallStores(source, own gateway.Occupancy) bool {
 	verdict := s.env.Health.GetVerdict()
 	lacksNode := len(verdict.SilentPeers)+len(verdict.DegradedPeers)+verdict.SurplusDeviceCount > 0
-	return source.IsFull() || (verdict.State == health.Healthy && (!lacksNode || !own.ShouldSpill() || own.IsEmptierThan(source)))
+	return source.IsFull() || (verdict.State == health.Healthy && (!lacksNode || !own.ShouldSpill() || source.CountSpare() <= 0))
 }

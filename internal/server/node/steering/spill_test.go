@@ -3,7 +3,6 @@ package steering
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"testing"
@@ -59,7 +58,20 @@ func TestStoresSpillEvenlyToOtherDomainsAndKeepTheirDevicesTogether(t *testing.T
 			}
 		}
 		require.Len(t, storeCounts, expectedCount)
-		require.Less(t, slices.Max(slices.Collect(maps.Values(storeCounts))), 150)
+		var replicaCounts, spillCounts []int
+		for _, member := range s.env.Placement.Load().Nodes() {
+			if count := storeCounts[member.URL]; slices.ContainsFunc(s.listSpillNodes(), func(spill placement.Node) bool { return spill.ID == member.ID }) {
+				spillCounts = append(spillCounts, count)
+			} else if count > 0 {
+				replicaCounts = append(replicaCounts, count)
+			}
+		}
+		if len(spillCounts) == 0 {
+			require.Less(t, slices.Max(replicaCounts), 150)
+		} else {
+			require.Less(t, 2*slices.Max(spillCounts)*len(spillCounts), 3*100*expectedCount)
+			require.Less(t, 2*slices.Max(replicaCounts), slices.Min(spillCounts))
+		}
 		for nodeID := uint64(1); nodeID <= nodeCount; nodeID += 3 {
 			require.NotContains(t, storeCounts, formatNodeURL(nodeID))
 		}
@@ -104,11 +116,11 @@ func TestFullNodeFindsRoomOnANodeWithItsOwnURL(t *testing.T) {
 	require.Equal(t, s.env.URL, s.RequestAnyNode("store", nil))
 }
 
-func TestSetThatLacksANodeTakesSmallStoresOnlyFromFullerNodes(t *testing.T) {
+func TestSetThatLacksANodeTakesSmallStoresOnlyFromNodesWithoutSpareRoom(t *testing.T) {
 	s := newSpillSteering(t, 6)
 	listGrants := func(verdict health.Verdict) (grants []bool) {
 		s.env.Health.PublishVerdict(&verdict)
-		for _, sourceCount := range []int{70, 84, 85, 100} {
+		for _, sourceCount := range []int{70, 94, 95, 100} {
 			grants = append(grants, s.takesSmallStores(gateway.Occupancy{Count: sourceCount, Limit: 100}, gateway.Occupancy{Count: 80, Limit: 100}))
 		}
 		return grants
