@@ -28,6 +28,7 @@ import (
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
+	"github.com/wistera/lineal/internal/protocol/handshakehint"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -91,6 +92,10 @@ type Device struct {
 	primary     *connection
 	connections []*connection
 	config      Config
+
+	// hint is for the next dial. hintedDial is the latest one that had it, until a push or a Welcome.
+	hint       []byte
+	hintedDial *handshakehint.Dial
 
 	signedHead  []byte
 	idPrefix    string
@@ -286,6 +291,7 @@ func (d *Device) flush() {
 		}
 		d.considerSnapshot(&status)
 	}
+	d.announcePush(status.PendingCount)
 	d.deliverConfirmed(effects.Confirmed)
 	if effects.Checkpoint != nil {
 		for _, outcome := range effects.Checkpoint.Outcomes {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wistera/lineal/internal/base/growstack"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
@@ -35,6 +36,7 @@ var (
 
 // runHandshake hands over to a new goroutine, whose stack has not grown.
 func (c *connection) runHandshake(earlyHello *wire.Hello) {
+	growstack.Grow()
 	if err := c.readHello(earlyHello); err != nil {
 		c.finish(err)
 		return
@@ -159,6 +161,9 @@ func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duratio
 	now := time.Now()
 	f.state.SetHeadAge(c.gateway.getHeadAge(now))
 	welcome := &wire.Welcome{TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), FailoverUrls: c.listFailoverURLs()}
+	if c.hasTLS {
+		welcome.HandshakeHint = c.gateway.hints.SealHint(f.storeHash)
+	}
 	if c.subscription == nil {
 		f.state.Add(now, c.id, c, cursor, welcome)
 	} else {
