@@ -54,6 +54,7 @@ type Scheduler struct {
 
 	mutex     sync.Mutex
 	peers     Peers
+	idleMeter *idleMeter
 	epochs    pacing.EpochController
 	load      pacing.Load
 	observers []func(pacing.Load)
@@ -76,6 +77,13 @@ func (s *Scheduler) SetPeers(peers Peers) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.peers = peers
+}
+
+// MeasureIdleTime adds pacing.Load.IdleShare to the measurements, where the system reports it.
+func (s *Scheduler) MeasureIdleTime() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.idleMeter = &idleMeter{readTimes: readProcessorTimes}
 }
 
 // SetReplicaSetCount sets pacing.Load.SetCount.
@@ -200,7 +208,8 @@ func (s *Scheduler) finishPeriod(duration, cpuTime, schedulingDelay time.Duratio
 	defer s.mutex.Unlock()
 	var networkDelay time.Duration
 	// Measuring the delay costs pings.
-	if s.peers != nil && (s.GetEpochLength() > 0 || time.Since(s.measureTime) < time.Second) {
+	isMeasuring := time.Since(s.measureTime) < time.Second
+	if s.peers != nil && (s.GetEpochLength() > 0 || isMeasuring) {
 		networkDelay = s.peers.GetQueueDelay()
 	}
 	loopTime := time.Duration(s.loopTime.Swap(0))
@@ -211,6 +220,10 @@ func (s *Scheduler) finishPeriod(duration, cpuTime, schedulingDelay time.Duratio
 		LoopDelay:       time.Duration(s.loopDelayIntegral.Swap(0)/duration.Microseconds()) * time.Microsecond,
 		FlushDelay:      time.Duration(s.flushDelay.Swap(0) / max(s.flushCount.Swap(0), 1)),
 		NetworkDelay:    networkDelay, DeviceRoundTrip: time.Duration(s.deviceRoundTrip.Load()),
+	}
+	// An idle node gets a processor when it needs one, however busy its neighbors are.
+	if s.idleMeter != nil && s.GetEpochLength() >= pacing.TargetEpochLength && isMeasuring {
+		s.load.IdleShare, s.load.HasIdleShare = s.idleMeter.measureShare(time.Now())
 	}
 	s.epochs.Update(s.load)
 	s.epochLength.Store(int64(s.epochs.GetLength()))

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package scheduler
+
+func readProcessorTimes() processorTimes { return processorTimes{} }
