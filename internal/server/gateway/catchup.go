@@ -21,6 +21,8 @@ const (
 	readRetryInterval = 200 * time.Millisecond
 	// readFailureTimeout is how long reads may fail before the device should try another node.
 	readFailureTimeout = 15 * time.Second
+	// A link with minFastLinkRate, in bytes per second, takes 10 s for a backlog of 100,000 events.
+	minFastLinkRate = 512 << 10
 )
 
 // catchUp sends blocks to a lagging connection until it is live.
@@ -98,12 +100,23 @@ func (u *catchUp) run(ctx context.Context, cursor eventlog.Cursor) (err error) {
 		switch err = u.waitForCapacity(ctx); {
 		case err != nil:
 		case u.streams.IsInStream():
-			cursor, err = u.sendFromStream(ctx, cursor)
+			cursor, err = u.sendFromStream(u.chooseLaneShare(ctx), cursor)
 		default:
-			cursor, isLive, err = u.resume(ctx, cursor)
+			cursor, isLive, err = u.resume(u.chooseLaneShare(ctx), cursor)
 		}
 	}
 	return err
+}
+
+// chooseLaneShare leaves each slow link its own share of the lane, and gives the fast ones of a store one together.
+// Those can make up for a wait, whereas a slow link that is not full from the start ends last.
+func (u *catchUp) chooseLaneShare(ctx context.Context) context.Context {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.window.GetRate() >= minFastLinkRate {
+		return logread.WithReaderID(ctx, 0)
+	}
+	return ctx
 }
 
 // resume makes the connection live, enters a stream, sends one block or waits for a flush.

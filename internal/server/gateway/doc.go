@@ -35,8 +35,8 @@
 // blocks up to the next stream. A busy node, or one with over four readers of the store, starts no stream at an event
 // that another holds, and a busy node encodes for a single reader only after its first Progress.
 //
-// Every read of history passes package admission, and is charged for the bytes that it sends and decodes. The
-// connections of a store get equal shares, so a slow link is full while fast ones wait. A short
+// Every read of history passes package admission, and is charged for the bytes that it sends and decodes. Each
+// link below 512 KiB/s gets as much of its store's share as all faster ones together. A short
 // backlog, and whatever is confirmed while a device is connected, bypass it at up to 1 MiB/s for each connection.
 // So does a reader that gets less than twice the rate at which its store grows.
 //

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wistera/lineal/internal/base/memory"
@@ -14,7 +13,6 @@ import (
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/logread"
-	"github.com/wistera/lineal/internal/server/logread/blockstream"
 	"github.com/wistera/lineal/internal/server/scheduler"
 )
 
@@ -35,7 +33,7 @@ func TestTopicsOfCachedBlocksNeedNoLane(t *testing.T) {
 	})
 }
 
-func TestConnectionsGetEqualBytesFromBusyLane(t *testing.T) {
+func TestSlowLinksPassFastOnesInBusyLane(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// With one core, the budget does not depend on the machine.
 		load := scheduler.New()
@@ -44,50 +42,29 @@ func TestConnectionsGetEqualBytesFromBusyLane(t *testing.T) {
 		lane := admission.New(load, 1)
 		defer lane.Close()
 		log := logread.New(&testBackend{}, lane, memory.NewAccount(1<<30), 0)
-		// A slow link has small envelopes.
-		envelopeSizes, sentSizes := [2]int{32 << 10, 256 << 10}, [2][4]int{}
+		// Each link takes 100 ms for an envelope. With equal shares, a slow one would send 4.
+		const duration, envelopeDuration = 10 * time.Second, 100 * time.Millisecond
+		envelopeSizes, sentCounts := [2]int{32 << 10, 256 << 10}, [2][]int{make([]int, 4), make([]int, 60)}
 		var readers sync.WaitGroup
 		for kind, envelopeSize := range envelopeSizes {
-			for index := range sentSizes[kind] {
-				ctx, cancel := (&connection{id: uint64(2*index + kind)}).newLaneContext()
-				time.AfterFunc(10*time.Second, cancel)
+			for index := range sentCounts[kind] {
+				u := &catchUp{connection: &connection{id: uint64(1 + 2*index + kind)}}
+				ctx, cancel := u.connection.newLaneContext()
+				time.AfterFunc(duration, cancel)
 				readers.Go(func() {
-					for ctx.Err() == nil {
-						_ = log.RunInLane(ctx, testStoreID, func() (int, error) {
-							sentSizes[kind][index] += envelopeSize
-							return envelopeSize, nil
-						})
-						time.Sleep(20 * time.Millisecond)
+					for seq := uint64(1); log.RunInLane(u.chooseLaneShare(ctx), testStoreID, func() (int, error) { return envelopeSize, ctx.Err() }) == nil; seq++ {
+						u.window.RecordSend(time.Now(), seq, envelopeSize)
+						time.Sleep(envelopeDuration)
+						u.window.RecordProgress(time.Now(), seq)
+						sentCounts[kind][index]++
 					}
 				})
 			}
 		}
 		readers.Wait()
-		require.Greater(t, sentSizes[0][0], sentSizes[1][0]/2)
+		require.Greater(t, sentCounts[0][0], int(duration/envelopeDuration)/4)
+		require.Greater(t, sentCounts[1][0], 1)
 	})
-}
-
-func TestCrowdEndsTheEncodingFromTheCursorOfItsFirstReader(t *testing.T) {
-	f := startFixture(t, Config{})
-	f.backend.commit(true, f.backend.newRecords(200, 10)...)
-	own := f.gateway.acquireFeed(testStoreID)
-	defer f.gateway.releaseFeed(own)
-	first := &catchUp{connection: &connection{feed: own}, streams: f.gateway.log.Streams.NewReader(own)}
-	defer first.streams.Close()
-	target := blockstream.Range{StartSeq: 3, EndSeq: 200}
-	require.NotNil(t, first.obtainStream(f.ctx, target, false))
-
-	var crowd sync.Once
-	f.backend.onRead = func() {
-		crowd.Do(func() {
-			for range 16 {
-				t.Cleanup(f.gateway.log.Streams.NewReader(own).Close)
-			}
-		})
-	}
-	require.True(t, first.obtainStream(f.ctx, target, false) == nil)
-	const expectedCount = (200 - 3) + (16 - 3)
-	require.EqualValues(t, expectedCount, testutil.ToFloat64(f.gateway.metrics.encodedEvents.WithLabelValues("cursor")))
 }
 
 func TestBusyNodeEncodesNoShortBacklogForOneDevice(t *testing.T) {

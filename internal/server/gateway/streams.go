@@ -82,11 +82,8 @@ func (u *catchUp) seekStream(ctx context.Context, afterSeq, headSeq uint64) bool
 // obtainStream encodes or fetches target. The result may be nil.
 func (u *catchUp) obtainStream(ctx context.Context, target blockstream.Range, isUrgent bool) *blockstream.Stream {
 	f := u.connection.feed
-	if _, isAligned := target.GetNumber(); isUrgent || !isAligned && u.streams.IsCrowded() {
-		return f.encodeStream(ctx, target, isUrgent)
-	} else if !isAligned {
-		// The first readers of a storm look like lone ones. The crowd waits for the aligned stream of the same events.
-		return f.encodeStreamUnless(ctx, target, false, u.streams.IsCrowded)
+	if isUrgent {
+		return f.encodeStream(ctx, target, true)
 	}
 	u.streams.SetRemote(true)
 	stream := f.fetchStream(ctx, target, 0)
@@ -103,11 +100,6 @@ func (g *Gateway) isCatchUpThrottled() bool {
 
 // encodeStream ends the stream at a block that it cannot read, and leaves the retries to readBlock. The result may be nil.
 func (f *feed) encodeStream(ctx context.Context, target blockstream.Range, isUrgent bool) *blockstream.Stream {
-	return f.encodeStreamUnless(ctx, target, isUrgent, func() bool { return false })
-}
-
-// encodeStreamUnless is encodeStream that returns nil once isObsolete holds.
-func (f *feed) encodeStreamUnless(ctx context.Context, target blockstream.Range, isUrgent bool, isObsolete func() bool) *blockstream.Stream {
 	g, storeID := f.gateway, f.storeID
 	if !isUrgent {
 		// Encodings that run one after another need less memory, and the first readers start sooner.
@@ -123,9 +115,6 @@ func (f *feed) encodeStreamUnless(ctx context.Context, target blockstream.Range,
 	defer g.streams.Release(encoder)
 	encoder.Reset(true)
 	builder := blockstream.NewBuilder(target, encoder)
-	defer func() {
-		g.metrics.encodedEvents.WithLabelValues(getEncodingCause(target, isUrgent)).Add(float64(builder.GetSeq() - target.StartSeq))
-	}()
 	var buffer []byte
 	addBlock := func() (cost int, err error) {
 		block, err := f.readForEncoding(ctx, builder.GetSeq())
@@ -139,15 +128,13 @@ func (f *feed) encodeStreamUnless(ctx context.Context, target blockstream.Range,
 		return encodingCostFactor * block.PlainSize, builder.AddBlock(block)
 	}
 	for err := error(nil); err == nil && !builder.IsComplete() && g.streams.ReserveTables(encoder); runtime.Gosched() {
-		switch {
-		case isObsolete():
-			return nil
-		case isUrgent:
+		if isUrgent {
 			_, err = addBlock()
-		default:
+		} else {
 			err = g.log.RunInLane(admission.WithTenant(ctx, encodingTenant), storeID, addBlock)
 		}
 	}
+	g.metrics.encodedEvents.WithLabelValues(getEncodingCause(target, isUrgent)).Add(float64(builder.GetSeq() - target.StartSeq))
 	return builder.Finish()
 }
 

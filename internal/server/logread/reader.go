@@ -228,8 +228,7 @@ func (r *Reader) EvictAll() {
 
 type readerIDKey struct{}
 
-// WithReaderID returns a context whose reads have their own share of their store's part of the lane. In one
-// queue for all, each turn would give a slow link a small envelope and a fast link a large one.
+// WithReaderID returns a context whose reads share their store's part of the lane equally with those of each other readerID.
 func WithReaderID(ctx context.Context, readerID uint64) context.Context {
 	return context.WithValue(ctx, readerIDKey{}, "\x00"+strconv.FormatUint(readerID, 10)) // No client ID has this prefix.
 }

@@ -258,3 +258,10 @@ func TestLaggingReadersOfGrowingLogShareEncodings(t *testing.T) {
 		n.finish(readers)
 	}
 }
+
+func TestBusyNodeGivesTheFirstLongBacklogAnAlignedStream(t *testing.T) {
+	n := newTestNode(t)
+	r := n.cache.NewReader("store")
+	r.SetNodeBusy(true)
+	require.Equal(t, &Range{0, alignment}, r.Plan(n.now, 1000, n.log.getHeadSeq(), true).Target)
+}

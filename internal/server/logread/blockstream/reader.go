@@ -166,8 +166,9 @@ func (r *Reader) chooseTarget(now time.Time, missing Range, best *entry, isWorth
 		return startAt(seq), true // The other readers of the previous stream continue here too.
 	}
 	// Several readers with long backlogs soon need every aligned stream. Those that return after a failover have similar cursors.
+	// The first readers of a storm look like lone ones, so a busy node gives no long backlog a stream from its cursor.
 	isRecentCursor := !r.hasPlanned && missingCount <= alignment/2
-	if (hasFewReaders || isRecentCursor) && now.Sub(log.unalignedTime) >= unalignedInterval {
+	if (mayRepeat || isRecentCursor || hasFewReaders && missingCount <= alignment) && now.Sub(log.unalignedTime) >= unalignedInterval {
 		log.unalignedTime = now
 		return startAt(seq), true
 	}
