@@ -139,6 +139,7 @@ export class ScriptedServer {
             acceptsReports: false,
             acceptsPing: false,
             failoverUrls: [],
+            handshakeHint: new Uint8Array(),
             structureVersion: 0,
             hasSubscription: this.#subscription !== undefined && !get("old"),
           },
