@@ -7,6 +7,7 @@
 //     Those of large events first wait for a window of the whole node.
 //   - Handshakes wait for a budget of processor time, and reads and maintenance for a second
 //     one. The budgets get what live work leaves, and never less than a fixed share.
+//     A TLS handshake first waits for a slot of the HandshakeQueue, which has its own order.
 //   - Replication and live delivery do not wait, and neither does work that others wait for.
 //
 // In a queue, classes get equal shares of cost, and so do the tenants of a class, the stores of a

@@ -45,12 +45,19 @@
 // parts until the link has shown that it carries it within 2 s. A part ends between the events of two clients, and
 // then survives a disconnect. Otherwise it is partial, so that no device shows a part of an atomic commit.
 //
+// # Openings
+//
+// A quarter of the processors run TLS key exchanges, and further ones wait for up to 3 s. Among those with a hint
+// of package handshakehint, a store goes first once one of its devices announces a push or this node delivers an event.
+// journal/failover-handshakes.md has the measurements.
+//
 // # Steering
 //
 // The devices of a store with up to 64 move to its leader, from 5 s after an election and as fast as the leader has
 // capacity. A larger store stays spread over its replicas. Welcome.failover_urls names the store's other replicas.
 // A node with over 1,000 devices, or a quarter of its limit, instead divides its small stores among those and 16
-// nodes of other sets, which relay them until the set is whole again. A failure thus adds little to each.
+// nodes of other sets, which relay them until the set is whole again. The replicas get a smaller share, since they take
+// over its leaderships. A failure thus adds little to each.
 //
 // A node redirects or moves a device only if the target agrees, which it does up to 95% of its connection limit.
 // Otherwise it serves the device itself, unless that lacks over 8,192 events: those always go to a replica,
