@@ -51,4 +51,4 @@ In the third run, 31 of 50 generators had a p99 within 80 s. After 80 s, three o
 
 - **More work.** Stores hash to sets, and two of those three had 2,200 and 2,400 readers, where the mean is 1,470.
 - **Slower machines.** Their budgets stayed near the assured 0.2 cores. One node's stayed at 0.03, the floor for a full network. Nodes' machines were near the 3.1 busy cores that their hosts gave them, so a higher budget would come out of live latency, which misses its target too.
-- **Repeated encodings.** In the storm's first 80 s the nodes encoded 116 million events, about 15 million of them for the usual lagging readers. One encoding of each backlog is 23 million. At the budget's rates that is 490 s, against 227 s for sending 227 GB. On one machine the factor was 1.7, from streams at the head and at the first readers' cursors. **The fleet's factor of four was not traced,** and is the largest saving left. Depots' devices that lag during the storm are the first suspect; their encodings bypass the budget.
+- **Repeated encodings.** In the storm's first 80 s the nodes encoded 116 million events, about 15 million of them for the usual lagging readers. One encoding of each backlog is 23 million. At the budget's rates that is 490 s, against 227 s for sending 227 GB. On one machine the factor was 1.7, from streams at the head and at the first readers' cursors. **The fleet's factor of four was not traced,** and is the largest saving left. Depots' devices that lag during the storm are the first suspect; their encodings bypass the budget. [A later entry](storm-lane.md#encodings-by-cause) has the causes on one machine.
