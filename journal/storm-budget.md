@@ -54,7 +54,7 @@ The idle time is that of the process's cores in `/proc/stat`. It counts only whi
 | 1 | 8 | 2.8 | 1,864, 788 |
 | None, and no loss of the burst | 6 | 2.7 | 2,352, 1,896 |
 
-These are from the busy machine. To keep every wait below 1 s, the slice would need 3.3 idle cores.
+These are from the busy machine. The charge is now 2 ms, which is about its cost; that value was not run by itself. To keep every wait below 1 s, the slice would need 3.3 idle cores.
 
 **The heap.** It is still growing 70 s into a process's life, by 2.5 GB in this storm, at 3 s for each GB in this virtual machine. That is as much as the storm's sends and encodings. The largest source of the storm's garbage is TLS handshakes, with 18%; no other has over 7%.
 

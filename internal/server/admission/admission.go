@@ -32,8 +32,8 @@ const (
 	// A budget that is idle admits this much processor time for each core at once.
 	handshakeBurst, backgroundBurst = 200 * time.Millisecond, 6 * time.Millisecond
 
-	// A returning device adds 2 ms to its handshake, for the check of its cursor, and counts threefold.
-	returningDeviceCost, returningDeviceDivisor = 6 * time.Millisecond, 8
+	// A returning device adds 2 ms to its handshake, for the check of its cursor. More would make it dial other nodes too.
+	returningDeviceCost, returningDeviceDivisor = 2 * time.Millisecond, 8
 	// maxReturningDelay bounds their debt, which delays every store. After a failover, thousands are charged at once.
 	maxReturningDelay = 500 * time.Millisecond
 

@@ -27,7 +27,9 @@ func TestFailoverGetsTheBurstAndAStormDoesNot(t *testing.T) {
 	}
 	require.Zero(t, connectDevices(func(int) bool { return false }))
 	require.Less(t, connectDevices(func(index int) bool { return index < 2 }), 200*time.Millisecond)
-	require.InEpsilon(t, deviceCount*(cost+returningDeviceCost)/(HandshakeShare*coreCount), connectDevices(func(int) bool { return true }), 0.1)
+	stormDuration := connectDevices(func(int) bool { return true })
+	require.InEpsilon(t, deviceCount*(cost+returningDeviceCost)/(HandshakeShare*coreCount), stormDuration, 0.1)
+	require.Less(t, stormDuration, 3*time.Second, "the last devices would time out, and repeat their handshakes")
 }
 
 func TestDevicesThatAreChargedAtOnceDelayOthersOnlyBriefly(t *testing.T) {
