@@ -2,7 +2,7 @@
 # Runs one load at the system's limits, after make build, and prints its figures. Needs jq and taskset.
 # It uses bin/ of the working directory, so it also measures the checkout of another version.
 # Usage: scripts/bench-limits.sh LOAD SERVER_CORES GENERATOR_CORES [HARNESS_FLAG...]
-#   overload, overload_wide, overload_wide_reconnect   that workload in key scope; for 2 and 6 cores
+#   overload_narrow, overload_wide[_reconnect]         that workload in key scope; for 2 and 6 cores
 #   slice_keys, slice_store                            a twentieth of the fleet; for 5 or 6, and 16 cores
 #   degraded_node                                      that workload in key scope; for 3 and 6 cores
 set -euo pipefail
@@ -48,4 +48,5 @@ taskset -c "$3" bin/lineal-harness run "$workload" --server-cores "$2" "${flags[
 ((status == 0)) || tail -n 10 "$directory/log" >&2
 jq -r --arg load "$load" --slurpfile workload "$workload" '
 	"\($load): ok=\(.ok) server_cores=\(.server.cpu_cores * 100 | round / 100) generator_lag_p99_ms=\(.generator.lag_ms.p99 | round)", ('"$figures)" "$directory/report.json"
+grep 'between the devices of other nodes' "$directory/log" | grep -E 'crew|depot' || true
 exit $status
