@@ -78,6 +78,7 @@ type Controller struct {
 	load                          Load
 	metrics                       *metrics
 	handshakes, background, large *resource
+	saturation                    saturationMeter
 	// windows maps the ID of each leader to its *resource.
 	windows sync.Map
 	// wakeUp signals that work waits for a budget.
@@ -108,7 +109,7 @@ func (c *Controller) findResource(work Work) *resource {
 	}
 	found, isFound := c.windows.Load(work.LeaderID)
 	if !isFound {
-		found, _ = c.windows.LoadOrStore(work.LeaderID, newWindowResource(c.load.GetEpochLength))
+		found, _ = c.windows.LoadOrStore(work.LeaderID, newWindowResource(c.load.GetEpochLength, &c.saturation))
 	}
 	return found.(*resource)
 }
@@ -249,6 +250,7 @@ func (c *Controller) run(rates *pacing.BudgetController) {
 			load.Duration = max(load.Duration, pacing.Period)
 			load.SchedulingDelay, load.IsBudgetExhausted = totalDelay/time.Duration(tickCount), 2*exhaustedCount >= tickCount
 			rates.Update(load)
+			c.saturation.update(c.load)
 			totalDelay, tickCount, exhaustedCount, periodStartTime = 0, 0, 0, time.Now()
 			// Probes end, and grants expire, only when their resource is locked.
 			for _, stored := range c.windows.Range {

@@ -22,6 +22,8 @@ type baseDelay struct {
 	// value is the median of measurements, since one garbage collection can fill a probe. The latest is first.
 	value        time.Duration
 	measurements [3]meanDelay
+	// probedValue is the part of value that a probe under a backlog has confirmed. The rest may be a queue.
+	probedValue time.Duration
 	// The latest probe admits probeLimit until probeEndTime. Its result is at most maxProbeDelay.
 	probeStartTime, probeEndTime time.Time
 	probeLimit, maxProbeDelay    time.Duration
@@ -53,7 +55,9 @@ func (b *baseDelay) recordCommit(ended Grant, delay time.Duration) {
 		latest := &b.measurements[0]
 		latest.add(delay)
 		latest.value = min(latest.value, b.maxProbeDelay)
-		b.updateValue()
+		if b.updateValue(); b.measurements[1].count > 0 {
+			b.probedValue = b.value
+		}
 	}
 }
 
@@ -61,6 +65,7 @@ func (b *baseDelay) addMeasurement(added meanDelay) {
 	b.startMeasurement()
 	b.measurements[0] = added
 	b.updateValue()
+	b.probedValue = min(b.probedValue, b.value)
 }
 
 func (b *baseDelay) updateValue() {

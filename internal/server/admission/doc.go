@@ -18,10 +18,11 @@
 //
 // Pushes are admitted while the leader commits them within about 50 ms. A leader that needs longer even for a small
 // load, as with a slow disk or distant replicas, gets twice that time, unless small pushes have recently raised its
-// load by a quarter. An overloaded leader still completes its usual load, whereas a fault first stalls it. After a
+// load by a quarter or saturate this node. An overloaded leader still completes its usual load, whereas a fault first stalls it. After a
 // stall, a load that has not risen may therefore exceed the window, until the longer delay has been measured.
+// That does not apply while live work saturates the node's processors, which then stall too.
 //
-// Waiting stores take turns. A turn admits all waiting pushes of a store, up to about 45 events, so that they share
+// Waiting stores take turns. A turn admits all waiting pushes of a store, up to about 90 events, so that they share
 // a log entry and a flush. A store with several waiting pushes is charged more, and so gets few large turns.
 // The stores of a tenant that stay below twice their usual rate of the last minute share half of its part, by those
 // rates; a store loses that history with its node or leader. Such a store, or one far below its share, passes the queue,

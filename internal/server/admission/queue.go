@@ -19,7 +19,7 @@ type flow struct {
 	tag time.Duration
 	// weight divides each cost. It exceeds 1 only for a steady store.
 	weight float64
-	// queuedCost is that of all waiters below the flow, of which one turn admits at most maxBatchCost.
+	// queuedCost is that of all waiters below the flow, of which the finish tag includes at most maxBatchCost.
 	queuedCost, maxBatchCost time.Duration
 	// virtualTime is the highest tag with which a child was served.
 	virtualTime time.Duration
@@ -80,7 +80,7 @@ func (f *flow) findFirstWaiter() *waiter {
 func (f *flow) addWaiter(added *waiter) {
 	for current := f; current.parent != nil; current = current.parent {
 		if current.heapIndex < 0 {
-			current.maxBatchCost = maxTurnCost
+			current.maxBatchCost = flowCredit
 		}
 	}
 	// A round of large pushes takes seconds, in which small stores would use up their credit. Above

@@ -14,8 +14,8 @@ const (
 	maxToleratedDelay, maxStallDuration = 1500 * time.Millisecond, time.Second
 	// A push may wait for the end of one stall, and then for another.
 	stallFactor = 3
-	// A load has risen when it is loadBurst ahead of allowedLoadFactor times the usual throughput.
-	allowedLoadFactor, loadBurst = 1.5, 200 * time.Millisecond
+	// A load has risen when it is loadBurst ahead of risenLoadFactor times the usual throughput.
+	loadBurst = 200 * time.Millisecond
 )
 
 // stallMeter tells a slow leader from an overloaded one. Both have long delays, but an overloaded leader
@@ -32,7 +32,7 @@ type stallMeter struct {
 }
 
 func (m *stallMeter) recordArrival(now time.Time, cost, throughput time.Duration) {
-	m.load.add(now, cost, time.Duration(allowedLoadFactor*float64(throughput)))
+	m.load.add(now, cost, time.Duration(risenLoadFactor*float64(max(throughput, busyThroughput))))
 }
 
 // hasLoadRisen reports whether the arrivals exceed the usual throughput, and so would add a queue to a stall.

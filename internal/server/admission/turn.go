@@ -4,15 +4,15 @@ import "time"
 
 const (
 	// A turn admits the waiting pushes of one store up to maxTurnCost, so that they share a log entry and a flush.
-	maxTurnCost = 2 * time.Millisecond
-	// Beyond singlePushCost, the cost of a turn counts backlogFactor times, up to minBatchCharge. A store
-	// with a backlog thus falls behind those without one at once, and gets few large turns.
-	singlePushCost, backlogFactor, minBatchCharge = 100 * time.Microsecond, 3, time.Millisecond
+	maxTurnCost = 4 * time.Millisecond
+	// Each turn counts as at least minTurnCharge, so single events keep their order whatever their sizes. A further cost counts
+	// backlogFactor times, up to minBatchCharge. A store with a backlog thus falls behind the others at once, and gets few large turns.
+	minTurnCharge, backlogFactor, minBatchCharge = 130 * time.Microsecond, 4, flowCredit
 )
 
 // computeTurnCharge returns the amount by which a turn with cost advances the tag of its store.
 func computeTurnCharge(cost time.Duration) time.Duration {
-	return max(cost, min(singlePushCost+backlogFactor*(cost-singlePushCost), minBatchCharge))
+	return max(cost, min(minTurnCharge+backlogFactor*max(cost-minTurnCharge, 0), minBatchCharge))
 }
 
 // runTurn admits the first waiter of the resource, which belongs to store. In a window, it also admits the next ones of store.
@@ -24,7 +24,9 @@ func (r *resource) runTurn(now time.Time, store *flow, isSparse bool) {
 	if r.window == nil {
 		return
 	}
-	for store.hasWaiters() && turnCost+store.findFirstWaiter().work.Cost <= maxTurnCost {
+	// The turns of several nodes must not fill a probe.
+	maxCost := min(maxTurnCost, r.window.getLimit(now))
+	for store.hasWaiters() && turnCost+store.findFirstWaiter().work.Cost <= maxCost {
 		turnCost += r.admitFirstWaiter(now, store, isSparse)
 	}
 	store.advanceTag(computeTurnCharge(turnCost) - turnCost)

@@ -12,7 +12,7 @@ const (
 	// it by restartFactor starts a new mean, as after an import or when the store's devices or leader have moved.
 	maxSampleCount, restartFactor = 60, 8
 	// Below minSteadyCost in each period, a store has only its credit in the fair queue. Below minUsualCost, it is forgotten.
-	minSteadyCost, minUsualCost = flowCredit / 4, flowCredit / 16
+	minSteadyCost, minUsualCost = flowCredit / 8, flowCredit / 32
 	// maxRateDebt is the longest time after which a load that has fallen counts as within its rate again.
 	maxRateDebt = 2 * period
 )

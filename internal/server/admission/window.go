@@ -27,8 +27,8 @@ const (
 	risenLoadFactor, unchangedLoadFactor = 1.25, 1.1
 	// A delay that stalls explain is a fault from minFaultDelay. Another node's overload may cause a shorter one.
 	minFaultDelay = 200 * time.Millisecond
-	// maxLivePushCost is that of about 100 events.
-	maxLivePushCost = 4 * time.Millisecond
+	// On a saturated node, stalls may add maxSaturatedDelay, which covers a usual garbage collection.
+	maxSaturatedDelay = 125 * time.Millisecond
 	// A probe divides the window by probeDivisor for probeTargetCount target delays, in each probePeriodCount-th period.
 	probeDivisor, probeTargetCount, probePeriodCount = 6, 4, 4
 )
@@ -38,6 +38,7 @@ const (
 // longer, whichever processor, loop, disk or link they wait for.
 type window struct {
 	getEpochLength func() time.Duration
+	saturation     *saturationMeter
 	limit          time.Duration
 	base           baseDelay
 	stalls         stallMeter
@@ -51,13 +52,14 @@ type window struct {
 }
 
 func newWindow(getEpochLength func() time.Duration) *window {
-	w := &window{getEpochLength: getEpochLength, limit: minWindow, storeRates: storeRates{}}
+	w := &window{getEpochLength: getEpochLength, saturation: &saturationMeter{}, limit: minWindow, storeRates: storeRates{}}
 	w.startProbe(time.Now(), noMaxDelay)
 	return w
 }
 
-func newWindowResource(getEpochLength func() time.Duration) *resource {
+func newWindowResource(getEpochLength func() time.Duration, saturation *saturationMeter) *resource {
 	w := newWindow(getEpochLength)
+	w.saturation = saturation
 	return &resource{capacity: w, window: w}
 }
 
@@ -65,8 +67,10 @@ func (w *window) startProbe(now time.Time, maxDelay time.Duration) {
 	w.base.startProbe(now, min(probeTargetCount*w.getTarget(), period), w.limit/probeDivisor, maxDelay)
 }
 
-func (w *window) getTarget() time.Duration {
-	return max(targetDelay, minQueueDelay+baseDelayFactor*w.base.value+w.getEpochWait())
+func (w *window) getTarget() time.Duration { return w.computeTarget(w.base.value) }
+
+func (w *window) computeTarget(base time.Duration) time.Duration {
+	return max(targetDelay, minQueueDelay+baseDelayFactor*base+w.getEpochWait())
 }
 
 // getEpochWait returns the mean wait for the end of a usual epoch. Longer ones result from queues.
@@ -97,10 +101,14 @@ func (w *window) hasRoom(now time.Time, used usage) bool {
 func (w *window) hasStallRoom(now time.Time, used usage, work Work) bool {
 	// The first probe of a window must not delay its first pushes.
 	isRemeasuring := w.base.isProbing(now) && w.base.measurements[1].count > 0
-	if w.isOverloaded || isRemeasuring || w.stalls.hasLoadRisen(now) || work.Cost > maxLivePushCost {
+	if w.isOverloaded || isRemeasuring || w.stalls.hasLoadRisen(now) || work.Cost > maxTurnCost {
 		return false
 	}
-	return used.cost < w.estimateUsualCost(max(w.getTarget(), w.stalls.getToleratedDelay()))
+	delay := w.stalls.getToleratedDelay()
+	if w.saturation.isSaturated.Load() {
+		delay = min(delay, maxSaturatedDelay)
+	}
+	return used.cost < w.estimateUsualCost(max(w.getTarget(), delay))
 }
 
 func (w *window) recordArrival(now time.Time, work Work) {
@@ -140,16 +148,24 @@ func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 // startPeriod takes the measurements of the period that has ended.
 func (w *window) startPeriod(now time.Time, backlogShare float64) {
 	isQuiet, isBacklogged := backlogShare < 0.25, backlogShare > 0.75
-	explainedDelay := w.stalls.getExplainedDelay(float64(w.load.cost) <= unchangedLoadFactor*float64(w.getUsualThroughput()))
-	hasQueue := w.periodDelay.value > max(w.getTarget(), explainedDelay)
-	w.isOverloaded = isBacklogged || hasQueue
-	if isQuiet && w.periodDelay.count > 0 {
-		w.base.addMeasurement(meanDelay{min(w.periodDelay.value, max(w.base.value, explainedDelay)), w.periodDelay.count})
-	} else if isBacklogged || !isQuiet && now.Unix()%probePeriodCount == 0 {
+	// A queue for the processors causes stalls too, so they explain nothing on a saturated node or once the load has risen.
+	loadFactor := float64(w.load.cost) / float64(max(w.load.meanCost, busyThroughput))
+	explainedDelay, maxBaseDelay := w.stalls.getExplainedDelay(loadFactor <= unchangedLoadFactor), w.base.probedValue
+	// A leader that stalls from the start has no period without a queue.
+	isNewAndSlow := w.load.sampleCount < quietSampleCount && explainedDelay > minFaultDelay
+	if loadFactor <= risenLoadFactor && !w.saturation.isSaturated.Load() || isNewAndSlow {
+		maxBaseDelay = max(w.base.value, explainedDelay)
+	}
+	w.isOverloaded = isBacklogged || w.periodDelay.value > max(w.computeTarget(min(w.base.value, maxBaseDelay)), maxBaseDelay)
+	if isQuiet && w.load.sampleCount == 0 && maxBaseDelay < w.base.value && w.base.measurements[1].count == 0 {
+		// The first pushes of a new load may have measured the queue of another node.
+		w.startProbe(now, w.base.value)
+	} else if isQuiet && w.periodDelay.count > 0 {
+		w.base.addMeasurement(meanDelay{min(w.periodDelay.value, maxBaseDelay), w.periodDelay.count})
+	} else if !isQuiet {
 		w.probeIfDue(now)
 	}
-	// A leader that stalls from the start has no quiet period.
-	if isQuiet && !hasQueue || w.load.sampleCount < quietSampleCount && explainedDelay > minFaultDelay {
+	if isQuiet && w.periodDelay.value <= w.computeTarget(w.base.probedValue)-w.getEpochWait() || isNewAndSlow {
 		w.acceptLoad()
 	} else {
 		w.load.meanCost, w.load.cost = w.load.meanCost+(w.completedCost-w.load.meanCost)/overloadSampleCount, 0
@@ -176,7 +192,8 @@ func (w *window) acceptLoad() {
 func (w *window) probeIfDue(now time.Time) {
 	// Small pushes cause replays and collections that outlast a probe. Imports do not, and always start as a risen load.
 	hasRisen := w.load.sampleCount >= quietSampleCount && float64(w.completedCost) > risenLoadFactor*float64(w.load.meanCost)
-	mayRise := !hasRisen || w.completedCost <= busyThroughput || w.completedCost >= minWindow*time.Duration(w.periodDelay.count)
+	isBusy := hasRisen && w.completedCost > busyThroughput || w.saturation.isSaturated.Load()
+	mayRise := !isBusy || w.completedCost >= minWindow*time.Duration(w.periodDelay.count)
 	switch isDue := now.Unix()%probePeriodCount == 0 || w.periodDelay.value > w.getTarget()*3/2; {
 	case isDue && mayRise:
 		w.startProbe(now, noMaxDelay)

@@ -237,3 +237,32 @@ func TestEarlierLoadDoesNotThrottleASteadyOneInAFault(t *testing.T) {
 		require.Less(t, moved.getDelay(0.99), latency+maxBystanderDelay/5)
 	})
 }
+
+// saturatedNode has live work on all its cores.
+type saturatedNode struct{}
+
+func (saturatedNode) GetEpochLength() time.Duration { return pacing.TargetEpochLength }
+func (saturatedNode) MeasureLoad() pacing.Load {
+	return pacing.Load{Duration: pacing.Period, CoreCount: 2, LiveTime: 2 * pacing.Period}
+}
+
+// Saturated processors serve their queue in bursts, and the gaps between those must not count as a fault.
+func TestStallsOfASaturatedNodeDoNotRaiseTheTarget(t *testing.T) {
+	runSimulation(t, 0, 4*testDuration, func(t *testing.T, s *simulation) {
+		controller := New(saturatedNode{}, 2)
+		defer controller.Close()
+		leader := &testLeader{speed: 0.5}
+		work := newPush("", 1)
+		s.startClients(clientGroup{work: work, storeCount: 1000, clientCount: 1, pause: time.Second / 3, leader: leader, controller: controller})
+		time.Sleep(testDuration)
+		leader.mutex.Lock()
+		leader.drawPause = newLogNormal(1, 80*time.Millisecond)
+		leader.mutex.Unlock()
+		for r := controller.findResource(work); s.ctx.Err() == nil; time.Sleep(period) {
+			now := r.lock()
+			target := r.window.getTarget()
+			r.unlock(now)
+			require.Equal(t, targetDelay, target)
+		}
+	})
+}
