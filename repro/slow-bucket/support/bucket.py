@@ -8,11 +8,14 @@ import time
 
 from cluster import Context, find_free_port, send_request, wait_until
 
-CHUNK_SIZE = 4096
+CHUNK_SIZE, TCP_ESTABLISHED = 4096, 1
 
 
-def start_bucket(context: Context, byte_rate: float) -> str:
-    """Makes the proxy the endpoint of context, and returns the URL of the server behind it. No request fails."""
+def start_bucket(context: Context, byte_rate: float, is_buffering: bool = False) -> str:
+    """Makes the proxy the endpoint of context, and returns the URL of the server behind it. No request fails.
+
+    If is_buffering, the proxy reads each request at once, and stops forwarding it when its client leaves.
+    """
     binary, target_port, link_lock, free_time = context.directory / "s3server", find_free_port(), threading.Lock(), 0.0
     subprocess.run(["go", "build", "-o", binary, "./bench/s3server"], cwd=context.checkout, check=True)
     context.processes.append(subprocess.Popen([binary, "-listen", f"127.0.0.1:{target_port}", "-delay", "20ms"], text=True))
@@ -30,6 +33,12 @@ def start_bucket(context: Context, byte_rate: float) -> str:
 
         def forward_request(self) -> None:
             size, body = int(self.headers.get("Content-Length", 0)), bytearray()
+            if is_buffering:
+                body += self.rfile.read(size)
+                for offset in range(0, size, CHUNK_SIZE):
+                    if self.connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != TCP_ESTABLISHED:
+                        raise ConnectionResetError
+                    wait_for_link(min(CHUNK_SIZE, size - offset))
             while len(body) < size:
                 if not (chunk := self.rfile.read(min(CHUNK_SIZE, size - len(body)))):
                     raise ConnectionResetError
@@ -54,7 +63,7 @@ def start_bucket(context: Context, byte_rate: float) -> str:
         request_queue_size = 256
 
         def server_bind(self) -> None:
-            # The large segments and buffers of loopback would hide an upload's progress from its sender.
+            # Small segments and buffers hide less of an upload's progress than those of loopback.
             self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2 * CHUNK_SIZE)
             super().server_bind()
