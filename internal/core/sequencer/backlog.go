@@ -13,7 +13,7 @@ import (
 // The slow phase admits the chains that the fast one has deferred, and only those if their links must catch up.
 // journal/queue-overload.md has the measurements.
 const (
-	// A store has a backlog while WindowSize is unproposed, and backlogQueuedShare of that is queued.
+	// A store has a backlog while getWindowSize is unproposed, and backlogQueuedShare of that is queued.
 	backlogQueuedShare = 0.7
 	// maxBacklogGap is the time without a backlog after which the fast phase starts again.
 	maxBacklogGap = time.Second

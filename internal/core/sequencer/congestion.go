@@ -64,8 +64,13 @@ func (c *congestionControl) scaleSize(size int) int {
 	return max(int(c.share*float64(size)), 1)
 }
 
-// getWindowSize returns the size of the window without its extension.
-func (q *rebaseQueue) getWindowSize() int { return q.congestion.scaleSize(q.config.WindowSize) }
+// getConstantDelay returns the fastest recent commit. On slow links, only a longer period shows that it has no queue.
+func (c *congestionControl) getConstantDelay() time.Duration {
+	if c.hasSlowLinks {
+		return c.baseline.value
+	}
+	return c.floor.value
+}
 
 // recordProposal takes the size of a published event, in bytes.
 func (c *congestionControl) recordProposal(size, windowSize int) {

@@ -15,19 +15,35 @@ func newExtendingStore(t *testing.T) *testStore {
 	return s
 }
 
+// runRoundWithLateAnswers is runRound for devices that answer after delay, and fast commits.
+func (s *testStore) runRoundWithLateAnswers(t *testing.T, delay time.Duration) int {
+	s.now = s.now.Add(delay)
+	s.runLine(t, "confirm")
+	return s.runRound(t, time.Millisecond)
+}
+
+func TestQueueThatAConstantDelayExplainsIsNoBacklog(t *testing.T) {
+	s := newExtendingStore(t)
+	for range 2 {
+		s.now = s.now.Add(floorPeriod)
+		s.runRound(t, 2*delayPerWindow)
+	}
+	require.Equal(t, 2*s.config.WindowSize, s.sequencer.queue.getWindowSize())
+}
+
 func TestWindowExtendsInEachRoundThatItLimits(t *testing.T) {
 	s := newExtendingStore(t)
-	for _, minCount := range []int{140, 200, 260} {
-		require.GreaterOrEqual(t, s.runRound(t, time.Second), minCount)
+	for _, minCount := range []int{140, 190, 250} {
+		require.GreaterOrEqual(t, s.runRoundWithLateAnswers(t, time.Second), minCount)
 	}
-	require.Equal(t, 300, s.runRound(t, time.Second))
+	require.Equal(t, 300, s.runRoundWithLateAnswers(t, time.Second))
 }
 
 // Devices that need more time for a larger window would otherwise exceed their timeouts.
 func TestWindowExtendsLessAtALowRate(t *testing.T) {
 	s := newExtendingStore(t)
 	for range 8 {
-		require.Less(t, s.runRound(t, 5*time.Second), 170)
+		require.Less(t, s.runRoundWithLateAnswers(t, 5*time.Second), 170)
 	}
 }
 

@@ -85,7 +85,7 @@ func (t *chainTable) proposeFirstItem(c *chain) {
 	t.queue.unstageItem(first)
 	if first.isQueued() {
 		t.queue.cascade.recordProposal(first)
-		t.queue.congestion.recordProposal(first.record.GetSize(), t.config.WindowSize+t.queue.extension.size)
+		t.queue.congestion.recordProposal(first.record.GetSize(), t.queue.getUncongestedSize())
 		t.queue.extension.recordProposal(first)
 		t.queue.releaseWindow(first)
 	}
