@@ -1,10 +1,10 @@
 # A budget for a storm on a nearly full machine
 
 ## Problem
-In a storm, live pushes should wait at most 250 ms more, or 500 in depots, and 99% of the devices should have caught up in 40 s. **The fleet's slice on five cores meets neither.** This follows [the lane's changes](storm-lane.md).
+In a storm, live pushes should wait at most 250 ms more, or 500 in depots, and 99% of the devices should have caught up in 40 s. **The fleet's slice on five cores meets neither,** and the budget is unchanged. This follows [the lane's changes](storm-lane.md).
 
 ## Where the time goes
-Six nodes on three cores of a busy EPYC guest, at scale 0.025 with the slice's kill and timing, and all five regional stores on one replica set. Cores by `perf`, in one run with the chosen design:
+Six nodes on three cores of a busy EPYC guest, at scale 0.025 with the slice's kill and timing, and all five regional stores on one replica set. Cores by `perf`, in one run with the budget of 295ad549, which is described below:
 
 | Part | Before | Handshakes, 3 to 11 s | Downloads, 19 to 43 s |
 |---|---|---|---|
@@ -35,9 +35,14 @@ A quiet EPYC machine, two loads side by side: scale 0.05, six nodes on five core
 
 The p99 was 76 to 83 s in all. I had cut the drain to 40 s, which ends at 83 s, and only the last run ended before that and passed. The others failed, presumably only for that; their reports are lost.
 
-On the busier machine, 7% idle held the budget at its floor, with windows of 100 to 450 ms after the handshakes and a p99 of 75 and 84 s. **So the default is between the rows: 4% idle, down to half.** It had a p99 of 52 s in the run of the first table. The next run, with the assured share, had 37 s and lower latencies too, but the machine was faster then, even before the storm. So the gain of these constants is not shown by itself.
+On the busier machine, 7% idle held the budget at its floor, with windows of 100 to 450 ms after the handshakes and a p99 of 75 and 84 s. I then built a milder version, 295ad549: 4% idle, down to half, by `/proc/stat`, and only while epochs have 32 ms. With the kill, in two alternating pairs:
 
-The idle time is that of the process's cores in `/proc/stat`. It counts only while epochs have 32 ms, so a quiet node beside a batch job keeps its share. It never raises the budget above the assured share, so a CPU quota, which leaves cores idle, changes nothing.
+| Budget | Catch-up p99, s | Excess p99 during it: crews; depots |
+|---|---|---|
+| Follows idle time | 52, 97 | 868; 788 and 1,768; 1,816 |
+| **Assured** | 37, 54 | 366; 548 and 820; 540 |
+
+The machine's speed changed between these runs, and the second pair has a smaller charge for returning devices. But the new budget won nothing, so **I reverted it.** Where live work alone fills the cores, half of the budget saves it 0.3 cores of 3, and maintenance takes over half of the rest. The encodings then got 0.05 cores, and most devices waited for them. My wrong guess was that the budget caused the late windows: the worst ones are the handshakes'.
 
 | Not built | Reason |
 |---|---|
@@ -54,7 +59,7 @@ The idle time is that of the process's cores in `/proc/stat`. It counts only whi
 | 1 | 8 | 2.8 | 1,864, 788 |
 | None, and no loss of the burst | 6 | 2.7 | 2,352, 1,896 |
 
-These are from the busy machine. The charge is now 2 ms, which is about its cost; that value was not run by itself. To keep every wait below 1 s, the slice would need 3.3 idle cores.
+These are from the busy machine. The charge is now 2 ms, which is about its cost; with it they took 8 s. To keep every wait below 1 s, the slice would need 3.3 idle cores.
 
 **The heap.** It is still growing 70 s into a process's life, by 2.5 GB in this storm, at 3 s for each GB in this virtual machine. That is as much as the storm's sends and encodings. The largest source of the storm's garbage is TLS handshakes, with 18%; no other has over 7%.
 

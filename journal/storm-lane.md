@@ -52,3 +52,11 @@ Scale 0.025, three nodes on three cores, and the generator on five, where it was
 | And the first rules for encodings (two runs) | 26, 28 | 41, 49 | 911,000, 852,000 |
 
 Only the gain of the topics is beyond the noise. [The budget](storm-budget.md) has six nodes, and what still stands in the way.
+
+Other workloads, with and without these changes and the [reverted budget](storm-budget.md), on two cores:
+
+| Workload | Without | With |
+|---|---|---|
+| `catch_up.json` with TLS: catch-up p99, s (two runs) | 6.6, 5.7 | 5.7, 5.3 |
+| `depot.json` in key scope: p99, ms; on poor links; bytes per delivery | 884; 3,344; 61 | 892; 3,472; 61 |
+| `overload_wide_reconnect.json`: catch-up p99, s; the bystanders' worst window, s | 14.2; 3.6 | 11.9; 1.5 |

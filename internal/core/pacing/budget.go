@@ -29,11 +29,6 @@ const (
 	// stays low. The limit also spreads the work that follows each finished download.
 	maxBusyShare = 0.6
 
-	// On a machine that live work has nearly filled, the assured share would take more than is left. The budget then
-	// leaves targetIdleShare of the processors idle, and keeps a scarceDivisor-th of the assured one: journal/storm-budget.md.
-	targetIdleShare, idleGain = 0.04, 0.2
-	scarceDivisor             = 2
-
 	maxNetworkDelay = 20 * time.Millisecond
 	// pingWakeUpCount is how often a ping and its answer wait for a processor, which is not the network's delay.
 	pingWakeUpCount = 4
@@ -86,11 +81,6 @@ func (c *BudgetController) Update(load Load) {
 	}
 	// The budget approaches the assured one from below, and does not fall under it.
 	factor = max(factor, min(assuredFactor, networkIncrease))
-	if load.HasIdleShare {
-		idleFactor := math.Exp2(idleGain * min(load.IdleShare/targetIdleShare-1, 1))
-		factor = max(factor, min(assuredFactor, idleFactor))
-		factor = min(factor, max(idleFactor, min(assuredFactor/scarceDivisor, networkIncrease)))
-	}
 	switch {
 	case networkDelay > maxNetworkDelay && networkDelay >= c.previousNetworkDelay:
 		factor = min(factor, networkDecrease)

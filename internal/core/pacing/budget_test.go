@@ -73,22 +73,3 @@ func TestAssuredShareIsOfTheCoresThatTheProcessGets(t *testing.T) {
 		require.EqualValues(t, coreCount, controller.GetUsableCoreCount())
 	}
 }
-
-func TestBudgetFollowsTheIdleTimeOfSharedProcessors(t *testing.T) {
-	// The process uses a sixth of the live work on its cores, and always waits for a processor.
-	const coreCount, schedulingDelay = 5, 2 * targetSchedulingDelay
-	for liveCoreCount, expectedBudget := range map[float64]float64{
-		3:    assuredShare * coreCount,
-		4.35: coreCount*(1-targetIdleShare) - 4.35,
-		5:    assuredShare * coreCount / scarceDivisor,
-	} {
-		controller := NewBudgetController(coreCount)
-		for range periodCount {
-			controller.Update(Load{
-				Duration: Period, CPUTime: time.Duration(liveCoreCount / 6 * float64(Period)), SchedulingDelay: schedulingDelay, IsBudgetExhausted: true,
-				IdleShare: max(1-(liveCoreCount+controller.GetBudget())/coreCount, 0), HasIdleShare: true,
-			})
-		}
-		require.InEpsilon(t, expectedBudget, controller.GetBudget(), 0.05, "%v cores of live work", liveCoreCount)
-	}
-}

@@ -27,10 +27,6 @@ type Load struct {
 	FlushDelay time.Duration
 	// DeviceRoundTrip is the mean over the node's devices.
 	DeviceRoundTrip time.Duration
-	// IdleShare is the part of the time in which the processors that this process may use had no work of any process.
-	// HasIdleShare holds only while epochs have at least TargetEpochLength.
-	IdleShare    float64
-	HasIdleShare bool
 	// IsBudgetExhausted means that background work has mostly waited for the budget.
 	IsBudgetExhausted bool
 }

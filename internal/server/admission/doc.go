@@ -37,8 +37,7 @@
 // threefold. Three classes share what live work leaves of 60% of the cores, and at least a tenth unless the network
 // is full: HTTP pages within 8,192 events of the head, which a writer needs for its turn; catch-up, which includes
 // snapshots and 10 s of a returning device's upload; and maintenance, unless that is overdue. While other processes
-// take the cores, the shares are of those that the node gets, counted as at least two. While live work leaves no
-// core idle, the tenth falls to a twentieth.
+// take the cores, the shares are of those that the node gets, counted as at least two.
 //
 // # Memory
 //

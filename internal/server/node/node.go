@@ -212,7 +212,6 @@ func (n *Node) startGoroutines(member startup.Member) {
 	})
 	n.loop.transport, n.calls.Transport = n.transport, n.transport
 	n.loop.scheduler.SetPeers(n.transport)
-	n.loop.scheduler.MeasureIdleTime()
 	n.loop.start()
 	n.env.Goroutines.Go(func() { n.loop.runEpochs(n.clients.gateway.Poller()) })
 	n.Maintenance.Start()

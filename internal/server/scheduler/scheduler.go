@@ -54,7 +54,6 @@ type Scheduler struct {
 
 	mutex     sync.Mutex
 	peers     Peers
-	idleMeter *idleMeter
 	epochs    pacing.EpochController
 	load      pacing.Load
 	observers []func(pacing.Load)
@@ -77,13 +76,6 @@ func (s *Scheduler) SetPeers(peers Peers) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.peers = peers
-}
-
-// MeasureIdleTime adds pacing.Load.IdleShare to the measurements, where the system reports it.
-func (s *Scheduler) MeasureIdleTime() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.idleMeter = &idleMeter{readTimes: readProcessorTimes}
 }
 
 // SetReplicaSetCount sets pacing.Load.SetCount.
@@ -208,8 +200,7 @@ func (s *Scheduler) finishPeriod(duration, cpuTime, schedulingDelay time.Duratio
 	defer s.mutex.Unlock()
 	var networkDelay time.Duration
 	// Measuring the delay costs pings.
-	isMeasuring := time.Since(s.measureTime) < time.Second
-	if s.peers != nil && (s.GetEpochLength() > 0 || isMeasuring) {
+	if s.peers != nil && (s.GetEpochLength() > 0 || time.Since(s.measureTime) < time.Second) {
 		networkDelay = s.peers.GetQueueDelay()
 	}
 	loopTime := time.Duration(s.loopTime.Swap(0))
@@ -220,10 +211,6 @@ func (s *Scheduler) finishPeriod(duration, cpuTime, schedulingDelay time.Duratio
 		LoopDelay:       time.Duration(s.loopDelayIntegral.Swap(0)/duration.Microseconds()) * time.Microsecond,
 		FlushDelay:      time.Duration(s.flushDelay.Swap(0) / max(s.flushCount.Swap(0), 1)),
 		NetworkDelay:    networkDelay, DeviceRoundTrip: time.Duration(s.deviceRoundTrip.Load()),
-	}
-	// An idle node gets a processor when it needs one, however busy its neighbors are.
-	if s.idleMeter != nil && s.GetEpochLength() >= pacing.TargetEpochLength && isMeasuring {
-		s.load.IdleShare, s.load.HasIdleShare = s.idleMeter.measureShare(time.Now())
 	}
 	s.epochs.Update(s.load)
 	s.epochLength.Store(int64(s.epochs.GetLength()))

@@ -39,24 +39,3 @@ func TestEpochLengthFollowsMeasuredLoad(t *testing.T) {
 		require.EqualValues(t, 2500*time.Millisecond, liveTime.Load())
 	})
 }
-
-func TestIdleShareIsMeasuredOnlyBesideLiveWork(t *testing.T) {
-	runCongested(t, func(t *testing.T, s *Scheduler, _ *congestedPeers) {
-		var times processorTimes
-		s.mutex.Lock()
-		s.idleMeter = &idleMeter{readTimes: func() processorTimes {
-			times.idle, times.total = times.idle+1, times.total+4
-			return times
-		}}
-		s.mutex.Unlock()
-		for _, flushDuration := range []time.Duration{0, 5 * time.Millisecond} {
-			for range 500 {
-				s.MeasureLoad()
-				s.RecordFlush(0, flushDuration)
-				time.Sleep(10 * time.Millisecond)
-			}
-			require.Equal(t, flushDuration > 0, s.MeasureLoad().HasIdleShare)
-		}
-		require.InDelta(t, 0.25, s.MeasureLoad().IdleShare, 0.001)
-	})
-}

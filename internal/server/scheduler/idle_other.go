@@ -1,5 +1,0 @@
-//go:build !linux
-
-package scheduler
-
-func readProcessorTimes() processorTimes { return processorTimes{} }
