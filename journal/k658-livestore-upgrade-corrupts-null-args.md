@@ -1,6 +1,6 @@
 # K658: the upgrade from 0.4.0 turns a correct LiveStore state into a wrong one
 
-Status: fixed
+Status: open
 
 **Found** by an independent tester of the changes to recoveries, snapshots and the LiveStore provider.
 
@@ -10,12 +10,12 @@ Status: fixed
 
 **Cause** (commit 18ec784f). The fix of K493 rebuilds every state of 0.4.0 at the first start (`sdk/livestore/src/rebuild.ts:60`), from a local log that has `{}` for `null`. The fix of K485 corrects only the rows whose schema rejects `{}` and has an unchanged hash (`json-args.ts:62`). The server has the right args. 0.4.0 keeps the right state until the tables change.
 
-**Fix.** The first start on a log of 0.4.0 keeps the state if a confirmed event still has `{}` after K485's correction, and its schema accepts `null` (`listAmbiguousSeqs`). Other states are rebuilt as before. Removing that rebuild altogether would have kept every state that K493 has damaged. Pending events do not count, because they are pushed with the args of the local log.
+**Fix of the upgrade.** The first start on a log of 0.4.0 keeps the state if a confirmed or client-only event still has `{}` after K485's correction, and its schema accepts `null` and is not `Schema.Void` (`listAmbiguousNames`). Other states are rebuilt as before. Removing that rebuild altogether would have kept every state that K493 has damaged. Pending synced events do not count, because they are pushed with the args of the local log.
 
-**The log.** It kept its `{}`, so a later rebuild gave a wrong state, as in 0.4.0 ([K485](k485-livestore-null-args-become-object.md)), and a state that 0.4.0 had left without an event stayed so ([K493](k493-livestore-reverted-tables-lack-event.md)). Beside its first pull, the leader now reads these args from the server (`repairNullArgs`), and the next start rebuilds the state.
+**Open.** Such a log keeps its `{}`, so a rebuild for another cause, such as a new table, gives a wrong state, as in 0.4.0 ([K485](k485-livestore-null-args-become-object.md)). `onError` gets `storage` at each such rebuild, also if the `{}` was right. The device also keeps a state that 0.4.0 has left without an event ([K493](k493-livestore-reverted-tables-lack-event.md)), without an error.
 
-**Limit.** A start must work offline. If the upgrade also changes the tables, LiveStore builds the state from the `{}` before that read. The state is then wrong until the next start, and `onError` says so once the args have arrived.
+**Tried.** Commit 4c03ecc0 read these args from the server beside the first pull, and made the next start rebuild the state. It caused [K676](k676-livestore-upgrade-corrupts-client-only-args.md), and was reverted. No server has the args of a client-only event, so those cannot be repaired at all.
 
-**Cost.** One more scan of the local log at the first start. Such a device downloads the log between its first and its last ambiguous event, and rebuilds once. An event without args also counts as ambiguous.
+**Cost.** On a log of 0.4.0, the first start scans it up to twice more, and each rebuild once more.
 
-**Test.** Both cases of "the upgrade from 0.4.0 keeps the state of null args …" in `sdk/livestore/test/args.test.ts` failed without the fix. "null args of 0.4.0 are read from the server" covers the log. The test after it checks that other states are still rebuilt.
+**Test.** Both cases of "the upgrade from 0.4.0 keeps the state of null args …" in `sdk/livestore/test/args.test.ts` failed without the fix. The expected failure in that file shows what is open.

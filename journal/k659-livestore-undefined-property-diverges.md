@@ -10,9 +10,9 @@ Status: fixed
 
 **Cause** (at commit 10ed8b73). The check of K486 permits an undefined property (`sdk/livestore/src/json-args.ts:49`), but the author's materializer still gets the original args, and the others get them without that key. The fix did not cause this: by reading, 0.4.0 does the same. LiveStore's `insert` and `update` ignore such a property, and held.
 
-**Fix.** The session replaces a commit's encoded args with their JSON round trip before it materializes them (`normalizeCommits`). Refusing such a property would have broken apps that pass an optional field as `undefined`.
+**Fix.** The session replaces a commit's encoded args with their JSON round trip before it materializes them (`guardCommits`). Refusing such a property would have broken apps that pass an optional field as `undefined`.
 
-**During `boot`.** The provider got the store only after `boot`, so a commit there still gave its author the original args. Normalizing them in the session's push was tried. It corrected the stored state with `NODE_ENV=production`, but the session's state has already changed by then. Without that setting, under which LiveStore compares the statements of the session and the leader, the event was not confirmed. It was not kept. The provider now wraps the base class of `Store`, and installs `normalizeCommits` when the constructor assigns the store's internals. Those are a class field, so that takes a proxy of each store.
+**During `boot`.** The provider got the store only after `boot`, so a commit there still gave its author the original args. Normalizing them in the session's push was tried. It corrected the stored state with `NODE_ENV=production`, but the session's state has already changed by then. Without that setting, under which LiveStore compares the statements of the session and the leader, the event was not confirmed. It was not kept. The provider now wraps the base class of `Store`, and installs `guardCommits` when the constructor assigns the store's internals. Those are a class field, so that takes a proxy of each store. At first the check was not installed with it ([K675](k675-livestore-boot-commit-changes-args.md)).
 
 **Cost.** A commit serializes and parses its args once more. A state that has already diverged stays so until it is rebuilt.
 

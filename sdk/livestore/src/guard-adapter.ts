@@ -6,7 +6,6 @@ import { checkAppVersion } from "./app-version.js";
 import { readAnnotatedSuffix } from "./changesets.js";
 import { repeatStream, resumeEventStreams } from "./event-stream.js";
 import { createAdvance, decodeStatus, encodeRequest, type LocalEvent, type Update } from "./handshake.js";
-import { checkJsonArgs } from "./json-args.js";
 import { disableFastPath } from "./opfs.js";
 import { connectPushes } from "./push-channel.js";
 import { SessionGuard, startTask } from "./session-guard.js";
@@ -182,8 +181,6 @@ function guardEvents(
     push: (batch) =>
       guard.push(batch, (unconfirmed) =>
         Effect.suspend(() => {
-          // guardCommits is not installed during the app's `boot`.
-          for (const event of unconfirmed) checkJsonArgs(schema, event);
           log.recordPush(unconfirmed as readonly LocalEvent[], sendPush !== direct.push);
           return sendPush(unconfirmed);
         }).pipe((send) => canPush.whenOpen(send)),

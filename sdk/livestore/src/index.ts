@@ -20,7 +20,6 @@ import { LeaderGuard } from "./leader-guard.js";
 import { findCurrentLeader, findLeader, hasPendingEvents, type Leader, LocalLogVerifier } from "./local-log.js";
 import { LocalSession } from "./local-session.js";
 import { Marks } from "./marks.js";
-import { repairNullArgs } from "./null-args.js";
 import { installAccessHandleRetry } from "./opfs.js";
 import { type Page, readPages } from "./pages.js";
 import { Pusher, StaleBaseError } from "./pusher.js";
@@ -106,7 +105,6 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
       const pull: SyncBackend.SyncBackend["pull"] = (cursor, { live: isLive = false } = {}) =>
         Effect.gen(function* () {
           const leader = yield* findLeader;
-          const scope = yield* Effect.scope;
           installGuard();
           const { signal } = yield* acquireController(closeSignal);
           if (isLive) {
@@ -152,13 +150,6 @@ export function makeLinealSync(options: LinealSyncOptions): SyncBackend.SyncBack
               if (!page) {
                 pullFailureCount = 0;
                 return yield* Effect.fail(Option.none());
-              }
-              if (connectTime === Infinity && leader && leaderGuard) {
-                const repair = repairNullArgs(leader, log, leaderGuard.transactions);
-                yield* Effect.forkIn(
-                  Effect.interruptible(Effect.catchAll(repair, (error) => Effect.sync(() => reportError(error)))),
-                  scope,
-                );
               }
               connectTime = Math.min(connectTime, performance.now());
               pusher.recordPage(page.events, page.cursor);

@@ -15,13 +15,17 @@ export interface CommitInternals {
   getCommitArgs(...parameters: unknown[]): { readonly events: readonly Commit[] };
 }
 
-/** The member of a Store's sync processor that normalizeCommits uses. */
+/** The member of a Store's sync processor that guardCommits uses. */
 export interface EventEncoder {
   encodeEvents(events: readonly Commit[]): Effect.Effect<readonly Commit[]>;
 }
 
-/** Makes `store.commit` throw as checkJsonArgs does, before it has any effect. A later failure shuts the store down. */
-export function guardCommits(store: CommitInternals): void {
+/**
+ * Makes `store.commit` throw as checkJsonArgs does, before it has any effect, and makes the session materialize the args
+ * that other devices get, which have no undefined properties. The check cannot be part of encodeEvents, whose failure
+ * shuts the store down.
+ */
+export function guardCommits(store: CommitInternals, encoder: EventEncoder): void {
   const { getCommitArgs, schema } = store;
   store.getCommitArgs = (...parameters) => {
     const result = getCommitArgs(...parameters);
@@ -33,10 +37,6 @@ export function guardCommits(store: CommitInternals): void {
     }
     return result;
   };
-}
-
-/** Makes the session materialize the args that other devices get, which have no undefined properties. */
-export function normalizeCommits(encoder: EventEncoder): void {
   const { encodeEvents } = encoder;
   const normalizeArgs = (events: readonly { args: unknown }[]) => {
     for (const event of events) if (event.args !== undefined) event.args = JSON.parse(JSON.stringify(event.args));
@@ -45,13 +45,13 @@ export function normalizeCommits(encoder: EventEncoder): void {
 }
 
 /** Throws if JSON changes the encoded args, other than by omitting a property that is undefined. */
-export function checkJsonArgs(schema: LiveStoreSchema, { name, args }: Commit): void {
+function checkJsonArgs(schema: LiveStoreSchema, { name, args }: Commit): void {
   const refuse = (problem: string): never => {
     throw new LinealError("invalid", `@lineal/livestore cannot store the args of event "${name}" as JSON: ${problem}`);
   };
   const definition = schema.eventsDefsMap.get(name);
   // The local log stores undefined as {}.
-  if (args === undefined && definition && Schema.encodedSchema(definition.schema).ast._tag !== "VoidKeyword") {
+  if (args === undefined && definition && !hasVoidArgs(definition)) {
     refuse("they are undefined; use Schema.Void or null");
   }
   JSON.stringify(args, function (this: Record<string, unknown>, key: string, converted: unknown) {
@@ -61,6 +61,10 @@ export function checkJsonArgs(schema: LiveStoreSchema, { name, args }: Commit): 
     const description = typeof value === "number" ? value : Object.prototype.toString.call(value);
     return refuse(`they have ${description} at key "${key}"; use a value or a schema that encodes to JSON`);
   });
+}
+
+export function hasVoidArgs(definition: { readonly schema: Schema.Schema.Any }): boolean {
+  return Schema.encodedSchema(definition.schema).ast._tag === "VoidKeyword";
 }
 
 function isJsonType(value: unknown): boolean {

@@ -6,7 +6,6 @@ import { Cause, Effect, Exit, Stream } from "@livestore/utils/effect";
 import { assignNonce, prepareLeaderMerge, splitConfirmations, splitPageAt } from "./confirmations.js";
 import { isFailedName } from "./event-names.js";
 import { decodeRequest, type LocalEvent, type SeqNum } from "./handshake.js";
-import { checkJsonArgs } from "./json-args.js";
 import { findLeader, type Leader } from "./local-log.js";
 import type { LocalSession } from "./local-session.js";
 import type { Marks } from "./marks.js";
@@ -128,8 +127,6 @@ export class LeaderGuard {
     processor.push = (batch, options) =>
       Effect.flatMap(findLeader, (isWorker) => {
         if (isWorker) return pushAtHead(batch, options);
-        // guardCommits is not installed during the app's `boot`.
-        for (const event of batch) checkJsonArgs(schema, event);
         return session.push(batch, (events) => pushAtHead(events, options));
       });
   }

@@ -9,7 +9,7 @@ import { Effect, Schema } from "@livestore/utils/effect";
 import { DEFERRED_PREFIX, FAILED_PREFIX, MARKED_PREFIX, removePrefix } from "./event-names.js";
 import type { SeqNum } from "./handshake.js";
 import type { Leader } from "./local-log.js";
-import { listAmbiguousSeqs, restoreNullArgs } from "./null-args.js";
+import { flagInexactArgs, listAmbiguousNames, restoreNullArgs } from "./null-args.js";
 import { checkSchema } from "./schema-check.js";
 import { bindValues, quoteIdentifier } from "./sql.js";
 import { addFlag, hasFlag, readValue, removeFlag, writeValue } from "./state-flags.js";
@@ -57,11 +57,11 @@ export function prepareState(leader: Leader, reportError: (error: unknown) => vo
       writeValue(dbEventlog, "tables", tablesHash);
       restoreNullArgs(leader);
     }
-    // 0.4.0 recorded no hash. Its state is right, but a replay may not be.
-    const isAmbiguous = lastTablesHash === undefined && listAmbiguousSeqs(leader).length > 0;
-    if (isAmbiguous) addFlag(dbEventlog, "ambiguous_args");
+    // 0.4.0 recorded no hash. Its state has the right args, but a replay of its log may not.
+    if (lastTablesHash === undefined) flagInexactArgs(leader);
+    const isIrreplaceable = lastTablesHash === undefined && listAmbiguousNames(leader).length > 0;
     // The log records only which events the last leader's state lacks. The web adapter deletes the other state files.
-    const isOutdated = hasOtherTables && (dbState as SqliteDb).metadata._tag !== "opfs" && !isAmbiguous;
+    const isOutdated = hasOtherTables && (dbState as SqliteDb).metadata._tag !== "opfs" && !isIrreplaceable;
     const lacksEvent = restoreKnownEvents(leader, isNew, rejectEvent);
     const hasFailedEvent = hasOtherTables && failMalformedEvents(leader, reportError);
     const isComplete = !lacksEvent && !hasFailedEvent && (isNew || (!isOutdated && hasFlag(dbState, "complete")));
@@ -69,7 +69,7 @@ export function prepareState(leader: Leader, reportError: (error: unknown) => vo
     const needsRebuild = !isComplete && schema.state.sqlite.migrations.strategy === "auto";
     if (isNew || needsRebuild) {
       recordUnknownEvents(leader);
-      if (hasFlag(dbEventlog, "ambiguous_args")) addFlag(dbEventlog, "replayed_args");
+      reportAmbiguousArgs(leader, reportError);
     }
     return !needsRebuild || rebuildState(leader, rejectEvent, reportError);
   };
@@ -83,6 +83,13 @@ export function prepareState(leader: Leader, reportError: (error: unknown) => vo
   checkState(leader);
   if (!hasFlag(dbState, "complete")) addFlag(dbState, "complete");
   return rejectedSeqs;
+}
+
+function reportAmbiguousArgs(leader: Leader, reportError: (error: unknown) => void): void {
+  const names = listAmbiguousNames(leader);
+  if (names.length === 0) return;
+  const message = `the rebuilt state may be wrong, because an earlier release stored null args as {} for the event types ${JSON.stringify(names)}; delete the local storage once it has no pending events`;
+  reportError(new LinealError("storage", message));
 }
 
 /** A refused state is rebuilt at the next start. A corrected hook would not run otherwise. */

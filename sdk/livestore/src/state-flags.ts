@@ -5,10 +5,9 @@ import { bindValues } from "./sql.js";
 /**
  * - `complete`: the state was built to the end of its last hook, and its schema passed checkSchema.
  * - `channel`: the state is a snapshot from a leader that serves a push channel.
- * - `ambiguous_args`: the event log is from 0.4.0, and has args that repairNullArgs has yet to compare with the server's.
- * - `replayed_args`: a state was built from those.
+ * - `inexact_args`: the event log is from 0.4.0 or earlier, and had a {}, which those releases also stored for null.
  */
-type Flag = "complete" | "channel" | "ambiguous_args" | "replayed_args";
+type Flag = "complete" | "channel" | "inexact_args";
 
 /**
  * - `definitions`, in a snapshot: the result of listDefinitions for the leader's schema.

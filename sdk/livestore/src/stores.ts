@@ -4,7 +4,7 @@ import type { ClientSession } from "@livestore/common";
 import { Store } from "@livestore/livestore";
 import type { Scope } from "@livestore/utils/effect";
 import { omitSkippedEvents } from "./event-stream.js";
-import { type EventEncoder, guardCommits, normalizeCommits } from "./json-args.js";
+import { type CommitInternals, type EventEncoder, guardCommits } from "./json-args.js";
 import { type QueryInternals, refreshAfterRollbacks } from "./session-rollback.js";
 
 export interface StoreInternals extends QueryInternals {
@@ -22,10 +22,10 @@ const INTERNALS_KEY = Symbol.for("livestore.StoreInternals");
 let callbacks: WeakMap<SyncState, (store: StoreInternals) => void> | undefined;
 
 /** Calls callback before the app's `boot`. The internals are a class field, which no setter of a prototype would get. */
-function observeConstruction(callback: (store: StoreInternals) => void): void {
-  const handler: ProxyHandler<object> = {
+function observeConstruction(callback: (store: CommitInternals, internals: StoreInternals) => void): void {
+  const handler: ProxyHandler<CommitInternals> = {
     set(store, key, value) {
-      if (key === INTERNALS_KEY) callback(value);
+      if (key === INTERNALS_KEY) callback(store, value);
       return Reflect.set(store, key, value);
     },
   };
@@ -38,8 +38,8 @@ function observeConstruction(callback: (store: StoreInternals) => void): void {
 export function observeStore(syncState: SyncState, callback: (store: StoreInternals) => void): void {
   if (!callbacks) {
     callbacks = new WeakMap();
-    observeConstruction(({ clientSession, syncProcessor }) => {
-      if (callbacks?.has(clientSession.leaderThread.syncState)) normalizeCommits(syncProcessor);
+    observeConstruction((store, { clientSession, syncProcessor }) => {
+      if (callbacks?.has(clientSession.leaderThread.syncState)) guardCommits(store, syncProcessor);
     });
     const globals = globalThis as { __debugLiveStore?: object };
     globals.__debugLiveStore = new Proxy(globals.__debugLiveStore ?? {}, {
@@ -49,7 +49,6 @@ export function observeStore(syncState: SyncState, callback: (store: StoreIntern
           refreshAfterRollbacks(store);
           const { events, syncState } = store.clientSession.leaderThread;
           events.stream = omitSkippedEvents(events.stream, value.schema);
-          if (callbacks?.has(syncState)) guardCommits(value);
           callbacks?.get(syncState)?.(store);
           callbacks?.delete(syncState);
         }

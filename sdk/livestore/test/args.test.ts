@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { DatabaseSync } from "node:sqlite";
 import { Events, makeSchema, Schema, SessionIdSymbol, State, type Store } from "@livestore/livestore";
 import { afterAll, beforeAll, expect, test } from "vitest";
+import { expectFailure } from "../../client/test/support/known-bug.js";
 import { createTemporaryDirectory, TestNode } from "../../client/test/support/server.js";
 import { createStoreId } from "./support/device.js";
 import { OFFLINE_URL, openRouteDevice, type RouteDeviceOptions, readLog } from "./support/route-device.js";
@@ -21,6 +22,8 @@ const events = [
   Events.synced({ name: "measured", schema: Schema.Struct({ value: Schema.Number }) }),
   Events.synced({ name: "dated", schema: Schema.Struct({ date: Schema.Date, note: Schema.optional(Schema.String) }) }),
   Events.synced({ name: "valueSet", schema: Schema.Any }),
+  Events.clientOnly({ name: "selected", schema: Schema.Any }),
+  Events.synced({ name: "cleared", schema: Schema.Void }),
   Events.synced({ name: "patched", schema: Schema.Struct({ note: Schema.optional(Schema.String) }) }),
 ];
 
@@ -28,6 +31,7 @@ function createSchema(extraTables: State.SQLite.TableDef.Any[] = []) {
   const insertRow = (args: unknown) => rows.insert({ json: String(JSON.stringify(args)) });
   const materializers = {
     ...Object.fromEntries(events.map(({ name }) => [name, insertRow])),
+    cleared: () => insertRow("cleared"),
     patched: (patch: object) => insertRow({ note: "old", ...patch }),
   };
   const state = State.SQLite.makeState({ tables: [rows, filter, ...extraTables], materializers });
@@ -57,24 +61,11 @@ async function readLoggedEvents(storeId: string): Promise<unknown[]> {
   return (await readLog(storeId, node.url)).map(({ name, args }) => [name, args]);
 }
 
-function openDatabase(storeId: string, fileNamePattern: RegExp, readOnly = false) {
-  const fileName = readdirSync(join(directory, storeId)).find((name) => fileNamePattern.test(name));
-  return new DatabaseSync(join(directory, storeId, fileName as string), { readOnly });
-}
-
 function executeSql(storeId: string, fileNamePattern: RegExp, sql: string): void {
-  const database = openDatabase(storeId, fileNamePattern);
+  const fileName = readdirSync(join(directory, storeId)).find((name) => fileNamePattern.test(name));
+  const database = new DatabaseSync(join(directory, storeId, fileName as string));
   database.exec(sql);
   database.close();
-}
-
-function selectRows(storeId: string, sql: string): Record<string, unknown>[] {
-  const database = openDatabase(storeId, /^eventlog.*\.db$/, true);
-  try {
-    return database.prepare(sql).all();
-  } finally {
-    database.close();
-  }
 }
 
 /** Changes the local log of a closed store to one that 0.4.0 has written. assignments is a SET clause. */
@@ -100,18 +91,11 @@ test("commit throws for args that JSON would change, and the store continues", a
   expect([await readLoggedEvents(storeId), readRows(store)]).toEqual([[["dated", args]], [JSON.stringify(args)]]);
 });
 
-test("a commit of NaN during boot shuts the store down, and is not stored", async () => {
+test.each(["measured", "valueSet"])("a commit of NaN in %s during boot throws, and is not stored", async (name) => {
   const storeId = createStoreId();
-  const boot = async (store: Store) => store.commit({ name: "measured", args: { value: NaN } });
-  const first = await openDevice(storeId, { boot }).catch(() => undefined);
-  if (first)
-    await expect
-      .poll(() =>
-        Promise.resolve()
-          .then(() => first.store.query(rows))
-          .catch(String),
-      )
-      .toContain("shut down");
+  const boot = async (store: Store) => store.commit({ name, args: { value: NaN } });
+  // A failed assertion would run out of memory while it prints the device.
+  expect(await openDevice(storeId, { boot }).then(() => "opened", String)).toContain('NaN at key "value"');
   const second = await openDevice(storeId);
   second.store.commit({ name: "assigned", args: "ann" });
   await second.waitForHead(1);
@@ -170,32 +154,72 @@ test.each([
   }
 });
 
-test.each([false, true])("null args of 0.4.0 are read from the server, hasNewTables=%s", async (hasNewTables) => {
+test.each([
+  { name: "after a confirmed event", url: undefined },
+  { name: "after a pending event", url: OFFLINE_URL },
+])("the upgrade from 0.4.0 keeps the state of client-only null args $name", async ({ url = node.url }) => {
   const storeId = createStoreId();
-  const first = await openDevice(storeId);
-  first.store.commit({ name: "valueSet", args: null }, { name: "valueSet", args: 1 }, { name: "patched", args: {} });
-  await first.waitForHead(3);
+  const first = await openDevice(storeId, { url });
+  first.store.commit({ name: "assigned", args: "ann" }, { name: "selected", args: null });
+  if (url === node.url) await first.waitForHead(1);
   await first.close();
   downgradeLog(storeId, "argsJson = replace(argsJson, 'null', '{}')");
-  const schema = createSchema([table({ name: "tags", columns: { name: text({ primaryKey: true }) } })]);
-  const upgraded = await openDevice(storeId, hasNewTables ? { schema } : {});
-  const readArgs = () => selectRows(storeId, "SELECT argsJson FROM eventlog").map(({ argsJson }) => argsJson);
-  await expect.poll(readArgs).toEqual(["null", "1", "{}"]);
-  await expect.poll(() => upgraded.errors).toMatchObject(hasNewTables ? [{ code: "storage" }] : []);
-  await upgraded.close();
-  const { store, errors } = await openDevice(storeId, { schema });
-  expect([[...readRows(store)].sort(), errors]).toEqual([["1", "null", '{"note":"old"}'], []]);
+  for (let startCount = 0; startCount < 2; startCount++) {
+    const device = await openDevice(storeId);
+    await device.waitForHead(1);
+    expect([[...readRows(device.store)].sort(), device.errors]).toEqual([['"ann"', "null"], []]);
+    await device.close();
+  }
+});
+
+/** Commits eventName with null as 0.4.0 does, starts once, and returns the device of a start with another table. */
+async function changeTablesAfterUpgrade(eventName: string) {
+  const storeId = createStoreId();
+  const first = await openDevice(storeId);
+  first.store.commit({ name: "assigned", args: "ann" }, { name: eventName, args: null });
+  await first.waitForHead(eventName === "selected" ? 1 : 2);
+  await first.close();
+  downgradeLog(storeId, "argsJson = replace(argsJson, 'null', '{}')");
+  await (await openDevice(storeId)).close();
+  const tags = table({ name: "tags", columns: { name: text({ primaryKey: true }) } });
+  return openDevice(storeId, { schema: createSchema([tags]) });
+}
+
+test.each(["valueSet", "selected"])("a rebuild from {} that may stand for null in %s is reported", async (name) => {
+  const { errors } = await changeTablesAfterUpgrade(name);
+  expect(errors).toMatchObject([{ code: "storage", message: expect.stringContaining(`["${name}"]`) }]);
+});
+
+expectFailure("K658", "a rebuild replays the null args that 0.4.0 has stored", /'\{\}'/, async () => {
+  const { store } = await changeTablesAfterUpgrade("valueSet");
+  expect([...readRows(store)].sort()).toEqual(['"ann"', "null"]);
+});
+
+test("a rebuild from {} that the current release has stored is not reported", async () => {
+  const storeId = createStoreId();
+  const first = await openDevice(storeId);
+  first.store.commit({ name: "valueSet", args: {} });
+  await first.waitForHead(1);
+  await first.close();
+  executeSql(storeId, /^state.*\.db$/, "DELETE FROM rows; DROP TABLE __lineal_flags");
+  const { store, errors } = await openDevice(storeId);
+  expect([readRows(store), errors]).toEqual([["{}"], []]);
 });
 
 test("the upgrade from 0.4.0 rebuilds a state that lacks an event if the local log has exact args", async () => {
   const storeId = createStoreId();
   const first = await openDevice(storeId);
-  first.store.commit({ name: "assigned", args: null }, { name: "patched", args: {} });
-  await first.waitForHead(2);
+  first.store.commit(
+    { name: "assigned", args: null },
+    { name: "patched", args: {} },
+    { name: "cleared", args: undefined },
+  );
+  await first.waitForHead(3);
   await first.close();
   downgradeLog(storeId, "argsJson = '{}'");
   executeSql(storeId, /^state.*\.db$/, "DELETE FROM rows");
-  expect([...readRows((await openDevice(storeId)).store)].sort()).toEqual(["null", '{"note":"old"}']);
+  const { store, errors } = await openDevice(storeId);
+  expect([[...readRows(store)].sort(), errors]).toEqual([['"cleared"', "null", '{"note":"old"}'], []]);
 });
 
 test("the author's materializer does not get a property that is undefined", async () => {
