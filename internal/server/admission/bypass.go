@@ -20,10 +20,26 @@ func keepsCredit(store *flow, cost time.Duration) bool {
 	return store.getLead()+computeTurnCharge(cost) <= -flowCredit/2
 }
 
-// allowsWaiterBypass reports whether the first waiter may start although the window is full.
-func (w *window) allowsWaiterBypass(now time.Time, used usage, first *waiter) bool {
+// findBypassingWaiter returns a waiter that may start although the window is full, or nil. first is that of the queue.
+func (w *window) findBypassingWaiter(now time.Time, used usage, first *waiter) *waiter {
 	store := first.leaf.parent
-	return w.hasSparseRoom(now, used, first.work.Cost) && (first.work.loadGroup == loadGroupSteady || keepsCredit(store, store.queuedCost))
+	if first.work.loadGroup == loadGroupSteady || keepsCredit(store, store.queuedCost) {
+		if w.hasSparseRoom(now, used, first.work.Cost) {
+			return first
+		}
+	}
+	if !w.base.isProbing(now) || !w.hasSparseRoom(now, used, 0) {
+		return nil
+	}
+	// A share of a probe's small window does not cover a steady store.
+	for _, tenant := range store.parent.parent.parent.waiting {
+		if group := tenant.children[loadGroupSteady]; group != nil && group.hasWaiters() {
+			if steady := group.findFirstWaiter(); w.hasSparseRoom(now, used, steady.work.Cost) {
+				return steady
+			}
+		}
+	}
+	return nil
 }
 
 // allowsBypass reports whether new work may start although the window is full or has

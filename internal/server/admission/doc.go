@@ -1,5 +1,6 @@
 // Package admission decides when a node starts work for its clients and in the background.
-// It is the only package that queues work because of load; journal/admission.md has the measurements.
+// It is the only package that queues work because of load. journal/admission.md and
+// journal/wide-overload.md have the measurements.
 //
 // A request waits in one fair queue, in front of one resource:
 //
@@ -18,9 +19,9 @@
 //
 // Pushes are admitted while the leader commits them within about 50 ms. A leader that needs longer even for a small
 // load, as with a slow disk or distant replicas, gets twice that time, unless small pushes have recently raised its
-// load by a quarter or saturate this node. An overloaded leader still completes its usual load, whereas a fault first stalls it. After a
-// stall, a load that has not risen may therefore exceed the window, until the longer delay has been measured.
-// That does not apply while live work saturates the node's processors, which then stall too.
+// load by a quarter or saturate this node. An overloaded leader still completes its usual load, whereas a fault first
+// stalls it. After a stall, a load that has not risen may therefore exceed the window until the longer delay has been
+// measured: by up to 1.5 s, or 125 ms while live work saturates the node's processors, which then stall too.
 //
 // Waiting stores take turns. A turn admits all waiting pushes of a store, up to about 90 events, so that they share
 // a log entry and a flush. A store with several waiting pushes is charged more, and so gets few large turns.

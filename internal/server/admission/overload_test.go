@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/base/knownbug"
 	"github.com/wistera/lineal/internal/core/sequencer"
 )
 
@@ -123,6 +124,8 @@ type overloadShape struct {
 	rampDuration  time.Duration
 	history       string
 	leaderKind    string
+	// bystanderRate is that of each small bystander, in events/s.
+	bystanderRate float64
 }
 
 func drawOverloadShape(seed uint64) overloadShape {
@@ -131,9 +134,10 @@ func drawOverloadShape(seed uint64) overloadShape {
 	return overloadShape{
 		storeCount: []int{10, 100, 500, 1000}[random.IntN(4)], tenantCount: []int{1, 1, 3, 40}[random.IntN(4)],
 		skew: random.Float64(), offeredFactor: 0.8 + 2*random.Float64(),
-		rampDuration: []time.Duration{0, 0, 5 * time.Second, 40 * time.Second}[random.IntN(4)],
-		history:      []string{"steady", "import", "idle", "fault"}[seed%4],
-		leaderKind:   []string{"fast", "slow disk", "distant"}[seed%3],
+		rampDuration:  []time.Duration{0, 0, 5 * time.Second, 40 * time.Second}[random.IntN(4)],
+		history:       []string{"steady", "import", "idle", "fault"}[seed%4],
+		leaderKind:    []string{"fast", "slow disk", "distant"}[seed%3],
+		bystanderRate: 0.5,
 	}
 }
 
@@ -165,7 +169,7 @@ func (shape overloadShape) run(t *testing.T, seed uint64, isOverloaded bool) (sm
 			}
 			return f.startStores(group)
 		}
-		small := startBystanders(storeGroup{name: "small", storeCount: 120, deviceCount: 2, maxRate: 60})
+		small := startBystanders(storeGroup{name: "small", storeCount: 120, deviceCount: 2, maxRate: 120 * shape.bystanderRate})
 		var large []result
 		// A tenant's share need not cover a large store.
 		if shape.tenantCount <= 3 {
@@ -221,8 +225,18 @@ func TestOverloadOfAnyShapeDoesNotDelayBystanders(t *testing.T) {
 			usualDelay, _, _ := shape.run(t, seed, false)
 			smallDelay, largeDelay, throughputShare := shape.run(t, seed, true)
 			t.Logf("p99 %d ms, in the overload %d and %d ms; throughput %.2f; %v", usualDelay.Milliseconds(), smallDelay.Milliseconds(), largeDelay.Milliseconds(), throughputShare, shape)
-			require.Less(t, max(smallDelay, largeDelay), 3*usualDelay+maxGradualDelay)
+			require.Less(t, smallDelay, 3*usualDelay+maxGradualDelay)
+			// A probe of a slow leader lasts up to a period, and admits only half of the usual load.
+			require.Less(t, largeDelay, 3*usualDelay+maxGradualDelay+min(probeTargetCount*usualDelay, period))
 			require.Greater(t, throughputShare, 0.45)
 		})
 	}
+}
+
+// These bystanders push about as often as the other stores do when the capacity is reached.
+func TestKnownBugSlowRushDoesNotDelayStoresNearAnEqualShare(t *testing.T) {
+	knownbug.ExpectFailure(t, "K681", `is not less than "500ms"`)
+	shape := overloadShape{storeCount: 1000, tenantCount: 1, skew: 0.3, offeredFactor: 1, rampDuration: 40 * time.Second, history: "steady", leaderKind: "fast", bystanderRate: 2}
+	smallDelay, _, _ := shape.run(t, 0, true)
+	require.Less(t, smallDelay, maxGradualDelay)
 }

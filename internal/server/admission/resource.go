@@ -24,7 +24,7 @@ type capacity interface {
 	startPeriod(now time.Time, backlogShare float64)
 }
 
-// usage describes running work. sparseCost is the part of cost that has bypassed the queue.
+// usage describes running work. sparseCost is the part of cost that has bypassed a full window.
 type usage struct{ cost, sparseCost time.Duration }
 
 func (u *usage) add(grant Grant, sign int) {
@@ -117,12 +117,17 @@ func (r *resource) lock() (now time.Time) {
 // unlock first admits the waiters for which there is room.
 func (r *resource) unlock(now time.Time) {
 	for r.waiterCount > 0 {
-		first := r.root.findFirstWaiter()
-		isSparse := !r.hasRoom(now, first.work)
-		if isSparse && (r.window == nil || !r.window.allowsWaiterBypass(now, r.used, first)) {
+		next := r.root.findFirstWaiter()
+		isSparse := !r.hasRoom(now, next.work)
+		if isSparse && r.window == nil {
 			break
 		}
-		r.runTurn(now, first.leaf.parent, isSparse)
+		if isSparse {
+			if next = r.window.findBypassingWaiter(now, r.used, next); next == nil {
+				break
+			}
+		}
+		r.runTurn(now, next.leaf.parent, isSparse)
 	}
 	r.mutex.Unlock()
 }

@@ -15,7 +15,7 @@ func computeTurnCharge(cost time.Duration) time.Duration {
 	return max(cost, min(minTurnCharge+backlogFactor*max(cost-minTurnCharge, 0), minBatchCharge))
 }
 
-// runTurn admits the first waiter of the resource, which belongs to store. In a window, it also admits the next ones of store.
+// runTurn admits the first waiter of store. In a window, it also admits the next ones.
 func (r *resource) runTurn(now time.Time, store *flow, isSparse bool) {
 	for current := store; current.parent != nil; current = current.parent {
 		current.recordSelection()

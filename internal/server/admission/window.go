@@ -19,14 +19,6 @@ const (
 	// minThroughput, for each period, is assumed of a leader that has had no recent pushes.
 	// Below busyThroughput, a load is too small to explain a delay that a probe does not remove.
 	minThroughput, busyThroughput = 100 * time.Millisecond, 150 * time.Millisecond
-	// The usual throughput is the mean load of quietSampleCount periods without a backlog. A longer memory would be wrong after
-	// devices or leaders have moved. An overload becomes usual only over overloadSampleCount periods.
-	quietSampleCount, overloadSampleCount = 3, 300
-	// A leader that commits risenLoadFactor times its usual throughput is not too slow for that.
-	// Up to unchangedLoadFactor, a load counts as unchanged.
-	risenLoadFactor, unchangedLoadFactor = 1.25, 1.1
-	// A delay that stalls explain is a fault from minFaultDelay. Another node's overload may cause a shorter one.
-	minFaultDelay = 200 * time.Millisecond
 	// On a saturated node, stalls may add maxSaturatedDelay, which covers a usual garbage collection.
 	maxSaturatedDelay = 125 * time.Millisecond
 	// A probe divides the window by probeDivisor for probeTargetCount target delays, in each probePeriodCount-th period.
@@ -143,62 +135,4 @@ func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 		change -= reductionGain * float64(delay-target) / float64(delay)
 	}
 	w.limit = max(w.limit+time.Duration(weight*change), target/(targetDelay/minWindow))
-}
-
-// startPeriod takes the measurements of the period that has ended.
-func (w *window) startPeriod(now time.Time, backlogShare float64) {
-	isQuiet, isBacklogged := backlogShare < 0.25, backlogShare > 0.75
-	// A queue for the processors causes stalls too, so they explain nothing on a saturated node or once the load has risen.
-	loadFactor := float64(w.load.cost) / float64(max(w.load.meanCost, busyThroughput))
-	explainedDelay, maxBaseDelay := w.stalls.getExplainedDelay(loadFactor <= unchangedLoadFactor), w.base.probedValue
-	// A leader that stalls from the start has no period without a queue.
-	isNewAndSlow := w.load.sampleCount < quietSampleCount && explainedDelay > minFaultDelay
-	if loadFactor <= risenLoadFactor && !w.saturation.isSaturated.Load() || isNewAndSlow {
-		maxBaseDelay = max(w.base.value, explainedDelay)
-	}
-	w.isOverloaded = isBacklogged || w.periodDelay.value > max(w.computeTarget(min(w.base.value, maxBaseDelay)), maxBaseDelay)
-	if isQuiet && w.load.sampleCount == 0 && maxBaseDelay < w.base.value && w.base.measurements[1].count == 0 {
-		// The first pushes of a new load may have measured the queue of another node.
-		w.startProbe(now, w.base.value)
-	} else if isQuiet && w.periodDelay.count > 0 {
-		w.base.addMeasurement(meanDelay{min(w.periodDelay.value, maxBaseDelay), w.periodDelay.count})
-	} else if !isQuiet {
-		w.probeIfDue(now)
-	}
-	if isQuiet && w.periodDelay.value <= w.computeTarget(w.base.probedValue)-w.getEpochWait() || isNewAndSlow {
-		w.acceptLoad()
-	} else {
-		w.load.meanCost, w.load.cost = w.load.meanCost+(w.completedCost-w.load.meanCost)/overloadSampleCount, 0
-	}
-	if isQuiet {
-		// An unused limit, as after an import, halves in each period down to the cost of two target delays.
-		w.limit = min(w.limit, max(w.limit/2, w.estimateUsualCost(2*w.getTarget())))
-	}
-	w.storeRates.finishPeriod(isQuiet)
-	w.stalls.startPeriod()
-	w.completedCost, w.periodDelay = 0, meanDelay{}
-}
-
-// acceptLoad makes the arrivals of the current period part of the usual load. After an idle one, that is unknown.
-func (w *window) acceptLoad() {
-	if w.stalls.acceptLoad(); w.load.cost == 0 {
-		w.load = usualRate{}
-	} else {
-		w.load.addSample(quietSampleCount)
-	}
-}
-
-// probeIfDue measures the base delay, which a full window hides. Periods follow the wall clock, so all nodes probe at the same time.
-func (w *window) probeIfDue(now time.Time) {
-	// Small pushes cause replays and collections that outlast a probe. Imports do not, and always start as a risen load.
-	hasRisen := w.load.sampleCount >= quietSampleCount && float64(w.completedCost) > risenLoadFactor*float64(w.load.meanCost)
-	isBusy := hasRisen && w.completedCost > busyThroughput || w.saturation.isSaturated.Load()
-	mayRise := !isBusy || w.completedCost >= minWindow*time.Duration(w.periodDelay.count)
-	switch isDue := now.Unix()%probePeriodCount == 0 || w.periodDelay.value > w.getTarget()*3/2; {
-	case isDue && mayRise:
-		w.startProbe(now, noMaxDelay)
-	case isDue, w.base.isFalling():
-		// Outside the schedule, other nodes may not probe, and their queue must not raise the target.
-		w.startProbe(now, w.base.value)
-	}
 }

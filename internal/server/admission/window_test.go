@@ -266,3 +266,23 @@ func TestStallsOfASaturatedNodeDoNotRaiseTheTarget(t *testing.T) {
 		}
 	})
 }
+
+func TestCollectionsNearCapacityAddNoQueue(t *testing.T) {
+	var results [2]*result
+	for index := range results {
+		runSimulation(t, 3*time.Second, 2*testDuration, func(_ *testing.T, s *simulation) {
+			controller, isPause := New(saturatedNode{}, 2), false
+			defer controller.Close()
+			leader := &testLeader{speed: 0.62, epochLength: pacing.BusyEpochLength, drawSync: newLogNormal(1, 5*time.Millisecond), drawPause: func() time.Duration {
+				if isPause = !isPause; isPause {
+					return 80 * time.Millisecond
+				}
+				return 3100 * time.Millisecond
+			}}
+			devices := clientGroup{work: newPush("", 1), storeCount: 600, clientCount: 10, pause: 1200 * time.Millisecond, leader: leader, controller: controller, skipsAdmission: index == 1}
+			results[index] = s.startClients(devices)
+			s.clients.Wait()
+		})
+	}
+	require.Less(t, results[0].getDelay(0.99), results[1].getDelay(0.99)*5/4)
+}

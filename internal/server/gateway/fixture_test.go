@@ -34,9 +34,9 @@ var testLogID = eventlog.LogID{StoreID: testStoreID}
 // testBackend is one store that confirms every push at once.
 type testBackend struct {
 	backend.Backend
-	lastID, disconnectCount atomic.Uint64
-	lastReplay              atomic.Pointer[wire.Replay]
-	withholdsReceipts       atomic.Bool
+	lastID, disconnectCount, receiptCount atomic.Uint64
+	lastReplay                            atomic.Pointer[wire.Replay]
+	withholdsReceipts                     atomic.Bool
 	// blockEventCount may change before the first read.
 	blockEventCount int
 	// hasMetadata lets devices have subscriptions. It may change before the first commit.
@@ -126,6 +126,7 @@ func (b *testBackend) Disconnect(string, uint64) { b.disconnectCount.Add(1) }
 
 func (b *testBackend) Send(_ string, _ backend.Connection, message *wire.ClientMessage, onReceipt backend.ReceiptFunc) {
 	if onReceipt != nil && !b.withholdsReceipts.Load() {
+		b.receiptCount.Add(1)
 		defer onReceipt(sequencer.ReceiptCommitted)
 	}
 	b.lastReplay.Store(message.GetReplay())

@@ -35,7 +35,7 @@ func (f *fixture) exhaust(class admission.Class) (release func()) {
 	charged, _ := f.gateway.admission.TryAdmit(work)
 	var waiters sync.WaitGroup
 	if class == admission.ClassPush {
-		// After a second, the store's usual rate would cover small pushes. It does not apply while another tenant waits.
+		// Small pushes of a steady store would bypass the window, but not while another tenant waits.
 		other := admission.Work{Class: class, Tenant: "other", StoreID: "other", Cost: time.Hour}
 		waiters.Go(func() {
 			if admitted, err := f.gateway.admission.Admit(ctx, other); err == nil {
@@ -106,6 +106,21 @@ func TestDeferredPushesCommitInOrderAndLetPingsAndReplaysPass(t *testing.T) {
 	records[35] = records[41]
 	require.Equal(t, records[:40], f.backend.listRecords())
 	require.Zero(t, f.backend.disconnectCount.Load())
+}
+
+// A second batch would wait for another round of all backlogged stores.
+func TestPushesThatArriveDuringADeferralShareItsTurn(t *testing.T) {
+	f := startFixture(t, Config{})
+	device, records := f.connect(startCursor, ""), f.backend.newRecords(3, 10)
+	release := f.exhaust(admission.ClassPush)
+	device.send(newChainPush(1, 0, records[0]))
+	device.waitForDeferral()
+	device.send(newChainPush(1, 1, records[1]), newChainPush(1, 2, records[2]), &wire.ClientMessage{Body: &wire.ClientMessage_ClockRequest{ClockRequest: &wire.ClockRequest{}}})
+	device.receiveUntil(func(message *wire.ServerMessage) bool { return message.GetClock() != nil })
+	release()
+	device.receiveUntil(func(*wire.ServerMessage) bool { return device.cursor.Seq == 3 })
+	require.Equal(t, records, f.backend.listRecords())
+	require.EqualValues(t, 1, f.backend.receiptCount.Load())
 }
 
 func TestNewChainReplacesTheDeferredOne(t *testing.T) {
