@@ -126,4 +126,4 @@ The full workload at 8b9d4c36 showed a regression that shortened runs had missed
 | 41feed42 | 0.84 | 1.6 |
 | 8b9d4c36 with only these two faults | 0.27 | 0.30 |
 
-So it is at least as old as 41feed42, and needs the four earlier faults. **Its cause is not found.** The nodes were evicted 2.0 to 2.6 s into each fault, as designed, and the next window was normal. Over the whole run, the slowest 1% spent most of their time in the rebase queue. Next to check: how many devices the earlier faults leave on the slowed node, and whether its admission holds their pushes until they move.
+So it is at least as old as 41feed42, and needs the four earlier faults. The cause was [found later](wide-overload.md#a-fault-or-an-overload): admission's usual rates were stale after leaders and devices had moved. The nodes were evicted 2.0 to 2.6 s into each fault, as designed, and the next window was normal. Over the whole run, the slowest 1% spent most of their time in the rebase queue.

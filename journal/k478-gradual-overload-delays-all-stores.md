@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** A store within twice its usual rate bypassed the window, so that a slow leader did not throttle a load that had not changed. The usual rate was a mean over a minute, which follows a slow rise. Until pushes had waited for most of a period, such stores could add 1.5 s to the base delay, and the base delay included up to 0.5 s of their own queue. A shorter bound throttled steady loads on a slow leader.
 
-**Fix.** Usual rates only order the queue. A load may exceed the window, and raise the base delay without a probe, only by what [stalls of the receipts](wide-overload.md#a-fault-or-an-overload) explain. A queue causes none.
+**Fix.** Usual rates only order the queue. A load may exceed the window, and raise the base delay without a probe, only by what [stalls of the receipts](wide-overload.md#a-fault-or-an-overload) explain. A queue causes none, except on saturated processors, where they do not count.
 
 **Cost.** A leader that becomes slow gradually, without a stall, makes pushes wait until a probe has measured its delay.
+
+Stores near an equal share still wait in a slow rush of thousands: [K681](k681-slow-rush-delays-stores-near-an-equal-share.md).
 
 **Tests.** `TestGradualOverloadDoesNotDelayBystanders` was the expected failure, with the same load and limit. `TestOverloadOfAnyShapeDoesNotDelayBystanders` includes ramps of 5 and 40 s.
