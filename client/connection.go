@@ -2,9 +2,7 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -18,7 +16,6 @@ import (
 	"github.com/wistera/lineal/internal/device/failover"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/protocol/handshakehint"
 	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
@@ -37,8 +34,6 @@ var envelopeBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 type connection struct {
 	attempt *failover.Attempt
 	socket  *websocket.Conn
-	// acceptsHint means that the peer, which may be a proxy, has TLS 1.3.
-	acceptsHint bool
 	// A candidate sets hello, helloTime and firstEnvelope for the sync goroutine, under the Store's mutex.
 	hello         *wire.Hello
 	helloTime     time.Time
@@ -87,7 +82,7 @@ func newConnection(ctx context.Context, attempt *failover.Attempt) *connection {
 	return c
 }
 
-func (c *connection) dial(endpoint *endpoint, header http.Header, hinted *handshakehint.Dial) error {
+func (c *connection) dial(endpoint *endpoint, header http.Header) error {
 	transport := endpoint.newTransport()
 	defer transport.CloseIdleConnections()
 	dial := transport.DialContext
@@ -99,24 +94,6 @@ func (c *connection) dial(endpoint *endpoint, header http.Header, hinted *handsh
 		}
 		return monitoredConn{conn, c}, nil
 	}
-	if hinted != nil {
-		// The transport's own handshake would omit the hint, as it omits all ALPN protocols for a WebSocket.
-		transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := transport.DialContext(ctx, network, address)
-			if err != nil {
-				return nil, err
-			}
-			config := transport.TLSClientConfig.Clone()
-			host, _, _ := net.SplitHostPort(address) // The dial has accepted it.
-			config.ServerName, config.NextProtos = cmp.Or(config.ServerName, host), hinted.ListProtocols()
-			secure := tls.Client(hinted.Wrap(conn), config)
-			if err := secure.HandshakeContext(c.ctx); err != nil {
-				conn.Close()
-				return nil, err
-			}
-			return secure, nil
-		}
-	}
 	//nolint:bodyclose // websocket.Dial owns the body.
 	socket, response, err := websocket.Dial(c.ctx, c.attempt.URL+wire.Path, &websocket.DialOptions{
 		HTTPClient: &http.Client{Transport: transport, CheckRedirect: apiclient.CheckRedirect}, HTTPHeader: header, Subprotocols: []string{wire.Subprotocol},
@@ -125,7 +102,7 @@ func (c *connection) dial(endpoint *endpoint, header http.Header, hinted *handsh
 		return convertHandshakeError(response, err)
 	}
 	socket.SetReadLimit(maxServerEnvelopeSize)
-	c.socket, c.acceptsHint = socket, response.TLS != nil && response.TLS.Version >= tls.VersionTLS13
+	c.socket = socket
 	context.AfterFunc(c.ctx, func() { _ = socket.CloseNow() }) // The connection has already failed.
 	return nil
 }

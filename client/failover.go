@@ -14,7 +14,6 @@ import (
 	"github.com/wistera/lineal/internal/device/failover"
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/earlyhello"
-	"github.com/wistera/lineal/internal/protocol/handshakehint"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -30,9 +29,6 @@ type failoverState struct {
 	// promoted tells the sync goroutine of a new primary.
 	promoted     chan struct{}
 	plannerTimer deadlineTimer
-	// hint is for the next dial. hintedDial is the latest one that had it, until a push or a Welcome.
-	hint       []byte
-	hintedDial *handshakehint.Dial
 }
 
 // advancePlanner follows every input to the planner.
@@ -110,16 +106,14 @@ func (s *Store) runCandidate(candidate *connection) error {
 		return err
 	}
 	var header http.Header
-	var hinted *handshakehint.Dial
 	s.updatePlanner(func(now time.Time) {
 		// During a move the cursor advances meanwhile. A password in the URL needs the token's header.
 		if s.planner.RecordDial(now, candidate.attempt); !s.planner.IsMoving() && !strings.Contains(candidate.attempt.URL, "@") {
 			candidate.hello, candidate.helloTime = s.newHello(candidate.attempt, token), now
 			header = earlyhello.Encode(candidate.hello)
 		}
-		hinted = s.takeHint()
 	})
-	if err := candidate.dial(s.endpoint, header, hinted); err != nil {
+	if err := candidate.dial(s.endpoint, header); err != nil {
 		return err
 	}
 	s.updatePlanner(func(now time.Time) {
@@ -139,32 +133,12 @@ func (s *Store) runCandidate(candidate *connection) error {
 	}
 	s.updatePlanner(func(now time.Time) {
 		if s.planner.RecordWelcome(now, candidate.attempt, envelope, s.connection.measureSilence()) {
-			if candidate.firstEnvelope, s.hint, s.hintedDial = envelope, nil, nil; candidate.acceptsHint {
-				s.hint = envelope[0].GetWelcome().GetHandshakeHint()
-			}
+			candidate.firstEnvelope = envelope
 			s.setPrimary(candidate)
 			sendSignal(s.promoted)
 		}
 	})
 	return nil
-}
-
-// takeHint returns nil during a move, for which no event waits.
-func (s *Store) takeHint() *handshakehint.Dial {
-	hinted := handshakehint.NewDial(s.hint)
-	if hinted == nil || s.planner.IsMoving() {
-		return nil
-	}
-	s.hint, s.hintedDial = nil, hinted
-	s.announcePush(s.machine.Status().PendingCount)
-	return hinted
-}
-
-func (s *Store) announcePush(pendingCount int) {
-	if s.hintedDial != nil && pendingCount > 0 {
-		go s.hintedDial.AnnouncePush()
-		s.hintedDial = nil
-	}
 }
 
 func (s *Store) newHello(attempt *failover.Attempt, token string) *wire.Hello {

@@ -239,7 +239,6 @@ func (s *Store) flush() {
 			s.connection.fail(effects.Err)
 		}
 	}
-	s.announcePush(status.PendingCount)
 	if len(effects.Confirmed) > 0 && status.Subscription == nil {
 		s.retainEvents(s.machineStatus.Cursor, status.Cursor, effects.Confirmed)
 	}

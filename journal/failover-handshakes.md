@@ -31,9 +31,11 @@ But a crew has 0.4 events a second. After t seconds, only 1 − e^(−0.4 t) of 
 ## Changes
 1. **Slots.** A quarter of the processors run key exchanges, up to the first reply, so that a client cannot hold a slot. A handshake that has waited yields before it starts.
 2. **The replicas get a quarter of a spill node's share** of the small stores. Until the set is whole, they take devices only from nodes without spare room. Before, 100 a second moved to them, and again after the return.
-3. **Hints.** Before TLS, a node does not know whose handshake it has. `Welcome` now has 16 encrypted bytes that name the store, and the Go SDK offers them once. A device with a push says so while it waits. That push, or a delivery on the node, promotes the store's waiting handshakes.
-4. An opening grows each stack once instead of three times (84 µs before), and asks no replica if its store is relayed already and handshakes wait. Neither was timed by itself.
-5. The collector's pacer no longer adds a second collection to one that the runtime has started. A trace showed both, for 2 s together.
+3. An opening grows each stack once instead of three times, which took 84 µs. That was not timed by itself.
+4. The collector's pacer no longer adds a second collection to one that the runtime has started. A trace showed both, for 2 s together.
+
+## Tried and not kept: hints
+Before TLS, a node does not know whose handshake it has. In commit 8a50cf62, `Welcome` has 16 encrypted bytes that name the store, and the Go SDK offers them once. A device with a push says so while it waits. That push, or a delivery on the node, promotes the store's waiting handshakes. That commit also asks no replica for a redirect if the store is relayed already and handshakes wait, which was never timed by itself.
 
 | How does the node learn the need? | Verdict |
 |---|---|
@@ -41,10 +43,19 @@ But a crew has 0.4 events a second. After t seconds, only 1 − e^(−0.4 t) of 
 | From the session ticket | Go issues it before `Hello`, so the lost node would have to replicate a table of tickets |
 | A quiet device dials later | It cannot know that a delivery waits |
 | A hash of the store in the `ClientHello` | An observer could guess the ID, and link a store's devices |
-| **An encrypted single-use hint in ALPN, and an ignored record for the push** | No state. Browsers cannot send it, and nodes with different TLS keys cannot read it. Those devices keep their turns |
+| An encrypted single-use hint in ALPN, and an ignored record for the push | No state. Browsers cannot send it, and nodes with different TLS keys cannot read it. Those devices keep their turns |
+
+The table below could not separate their gain from the noise. So I gave hints to only half of the small stores of one run, where both halves have the same noise. On the busy machine, with three server cores:
+
+| Worst window's excess p99, s | With hints | Without |
+|---|---|---|
+| The slice's crews | 4.7, 5.8 | 4.3, 5.8 |
+| Only stores of 15 devices, with 0.15 events/s | 1.8, 2.0 | 2.6, 2.5 |
+
+They gain a quarter with quiet stores, and nothing in the slice. There most stores are needed before a saturated node has even read their `ClientHello`, I assume. That does not pay for a mechanism before TLS that only Go devices use.
 
 ## Result
-The slice at scale 0.04 without its storm, with the kill at 15 s, on four server cores and twelve for the generator. Two such runs shared a guest of 32 cores, whose host took up to 1.4 of them. This was before the new push window. Change 4 and change 5 are in every row, and the rule for moves in none. The table has the worst window's excess p99 in seconds, from three rounds, which all passed the checker.
+The slice at scale 0.04 without its storm, with the kill at 15 s, on four server cores and twelve for the generator. Two such runs shared a guest of 32 cores, whose host took up to 1.4 of them. This was before the new push window. Changes 3 and 4 and the skipped redirects are in every row, and the rule for moves in none. The table has the worst window's excess p99 in seconds, from three rounds, which all passed the checker.
 
 | Variant | Crews | Crews on other nodes | Depots |
 |---|---|---|---|
@@ -57,9 +68,15 @@ The slice at scale 0.04 without its storm, with the kill at 15 s, on four server
 | … that, with both and one slot | 3.9, 6.1, 2.9 | 1.7, 2.4, 1.0 | 7.0, 7.5, 2.9 |
 | Two slots, both, always yielding | 3.5, 5.9, 3.2 | 1.8, 3.3, 1.2 | 6.4, 8.6, 5.3 |
 
-The runs with 11.1 and 27.3 s were overloaded before their kill, with 3.3 and 0.5 s. The slots' gain is clear. The smaller share and the hints each gained up to 1.3 s in the other rounds, **which is within the spread between rounds**. Together they halved the crews' wait in two rounds of three. The default combines the last two rows, and has only the runs below.
+The runs with 11.1 and 27.3 s were overloaded before their kill, with 3.3 and 0.5 s. The slots' gain is clear. The smaller share and the hints each gained up to 1.3 s in the other rounds, **which is within the spread between rounds**. The default has one slot on these cores, always yields, and has the smaller share but no hints. No row has that combination.
 
-On the busy machine, at scale 0.0225 on three cores and with the new push window, one run had 3.3 s for crews, 1.5 s for those of other nodes, and 1.8 s for the depot.
+These runs are from the busy machine, with three server cores and the new push window, **and still with hints**. The old version has neither that window nor any change above.
+
+| Excess p99, s | Before | After |
+|---|---|---|
+| The slice at scale 0.0225: crews; those of other nodes; the depot | 4.4; 2.3; 4.6 | 3.3, 3.8; 1.5, 1.6; 1.8, 2.3 |
+| Only stores of 15 devices: all | 9.3, 5.4, 2.4 | 1.6, 2.4, 1.9 |
+| … those of other nodes | 5.3, 3.7, 1.7 | 0.6, 0.7, 1.0 |
 
 **The return.** In one run of 70 s, the windows after the node's return had 0.13 to 0.37 s for crews, and 0.19 to 0.77 s for depots, against 0.08 and 0.16 before the kill. Its devices came back at 80 a second. I changed nothing there.
 
@@ -70,12 +87,11 @@ On the busy machine, at scale 0.0225 on three cores and with the new push window
 
 ## Costs
 - With few nodes, the other sets take more devices: about 28% each with six nodes, instead of 20%. Above about 78% of their limit, some then get a redirect.
-- A `Welcome` with TLS has 19 more bytes.
-- A device without a hint gets its turn as before. It may now wait for 3 s instead of 2.
+- A new connection may now wait for 3 s instead of 2.
 
 ## What stands in the way
 - **Second attempts.** After 1 s, each waiting device also dials another node. The nodes saw 15,000 to 18,000 attempts for 10,000 devices, and completed about a tenth more handshakes than needed. A longer delay would save an estimated fifth of the openings' time. But it also slows the failover from a second dead node, and ends the relief of a busy one. It was not tried.
-- **Promoted handshakes still wait 0.5 s in the median and 1.2 to 2.2 s at p99,** in the last row. The demand of the first seconds exceeds what saturated cores leave.
+- **The order alone does not suffice.** In the benchmark's last row, promoted handshakes still waited 0.4 to 0.7 s in the median and 1.2 to 2.2 s at p99. The demand of the first seconds exceeds what saturated cores leave.
 - **The generator.** The median `ClientHello` arrived 0.65 to 1.0 s after the kill, and the 90th percentile after 1.1 to 2.2 s, although links need about 0.15 s. A dial costs the generator 0.75 ms, mostly in `crypto/tls`, which cannot prepare keys. The killed process also needs 0.2 s of processor time to close its sockets. Both count as latency.
 - **A collection during the failover** stalled a node for about a second in several runs. These short runs have young heaps, so they collect more often than the slice.
 - **The steady cost is flat.** A profile had the sockets' writes at a fifth and the log's at 7%, and no other large item. It is unchanged.

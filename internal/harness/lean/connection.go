@@ -12,7 +12,6 @@ import (
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/protocol/earlyhello"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/protocol/handshakehint"
 	"github.com/wistera/lineal/internal/protocol/structure"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
@@ -75,7 +74,6 @@ func (d *Device) startCandidate(attempt *failover.Attempt) {
 	d.planner.RecordDial(d.now, attempt)
 	var token string
 	var header http.Header
-	var hinted *handshakehint.Dial
 	var err error
 	if d.config.GetToken != nil {
 		token, err = d.config.GetToken(ctx)
@@ -84,10 +82,6 @@ func (d *Device) startCandidate(attempt *failover.Attempt) {
 	if !d.planner.IsMoving() {
 		c.createHello(token)
 		header = earlyhello.Encode(c.hello)
-		if hinted = handshakehint.NewDial(d.hint); hinted != nil {
-			d.hint, d.hintedDial = nil, hinted
-			d.announcePush(d.machine.Status().PendingCount)
-		}
 	}
 	permit := d.config.Link.RequestDial()
 	// A move leaves the primary working, and with it the timeouts.
@@ -110,7 +104,7 @@ func (d *Device) startCandidate(attempt *failover.Attempt) {
 		}
 		var opened *socket
 		if err == nil {
-			opened, err = dialSocket(ctx, &d.config, attempt.URL, header, hinted)
+			opened, err = dialSocket(ctx, &d.config, attempt.URL, header)
 		}
 		d.beginStep()
 		defer d.endStep()
@@ -122,13 +116,6 @@ func (d *Device) startCandidate(attempt *failover.Attempt) {
 			c.open(opened, token)
 		}
 	}()
-}
-
-func (d *Device) announcePush(pendingCount int) {
-	if d.hintedDial != nil && pendingCount > 0 {
-		go d.hintedDial.AnnouncePush()
-		d.hintedDial = nil
-	}
 }
 
 func (c *connection) createHello(token string) {
@@ -228,7 +215,6 @@ func (c *connection) handleFirstEnvelope(messages []*wire.ServerMessage) error {
 	d.freshness.Attach(c.helloTime.UnixMilli())
 	d.machine.Attach(c.hello)
 	d.primary, c.hello, c.acceptsStructure = c, nil, messages[0].GetWelcome().GetStructureVersion() == structure.Version
-	d.hint, d.hintedDial = messages[0].GetWelcome().GetHandshakeHint(), nil
 	c.send(d.newReport())
 	return nil
 }

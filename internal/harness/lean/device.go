@@ -28,7 +28,6 @@ import (
 	"github.com/wistera/lineal/internal/device/syncstate"
 	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/protocol/handshakehint"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -92,10 +91,6 @@ type Device struct {
 	primary     *connection
 	connections []*connection
 	config      Config
-
-	// hint is for the next dial. hintedDial is the latest one that had it, until a push or a Welcome.
-	hint       []byte
-	hintedDial *handshakehint.Dial
 
 	signedHead  []byte
 	idPrefix    string
@@ -291,7 +286,6 @@ func (d *Device) flush() {
 		}
 		d.considerSnapshot(&status)
 	}
-	d.announcePush(status.PendingCount)
 	d.deliverConfirmed(effects.Confirmed)
 	if effects.Checkpoint != nil {
 		for _, outcome := range effects.Checkpoint.Outcomes {

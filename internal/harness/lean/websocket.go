@@ -21,7 +21,6 @@ import (
 	"github.com/wistera/lineal/internal/harness/link"
 	"github.com/wistera/lineal/internal/protocol/apiclient"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
-	"github.com/wistera/lineal/internal/protocol/handshakehint"
 	"github.com/wistera/lineal/internal/protocol/wire"
 )
 
@@ -71,7 +70,7 @@ func (s *secureLayer) Read(buffer []byte) (int, error) {
 }
 
 // dialSocket blocks until the handshakes have ended. The caller must then call setReceiver.
-func dialSocket(ctx context.Context, config *Config, baseURL string, header http.Header, hinted *handshakehint.Dial) (_ *socket, err error) {
+func dialSocket(ctx context.Context, config *Config, baseURL string, header http.Header) (_ *socket, err error) {
 	request, err := http.NewRequest(http.MethodGet, baseURL+wire.Path, nil)
 	if err != nil {
 		return nil, err
@@ -90,7 +89,7 @@ func dialSocket(ctx context.Context, config *Config, baseURL string, header http
 		if config.TLSConfig != nil {
 			tlsConfig = config.TLSConfig.Clone()
 		}
-		tlsConfig.ServerName, tlsConfig.NextProtos, s.secure = host, hinted.ListProtocols(), &secureLayer{Conn: hinted.Wrap(s.raw)}
+		tlsConfig.ServerName, s.secure = host, &secureLayer{Conn: s.raw}
 		s.secure.conn = tls.Client(s.secure, tlsConfig)
 	}
 	maps.Copy(request.Header, header)

@@ -75,7 +75,7 @@ func TestSocketExchangesMessagesOfAllSizesWithLibrary(t *testing.T) {
 	})
 	for _, server := range []*httptest.Server{httptest.NewServer(echoInFragments), httptest.NewTLSServer(echoInFragments)} {
 		defer server.Close()
-		s, err := dialSocket(t.Context(), newTestConfig(t, server), server.URL, nil, nil)
+		s, err := dialSocket(t.Context(), newTestConfig(t, server), server.URL, nil)
 		require.NoError(t, err)
 		recorder := &messageRecorder{arrivals: make(chan struct{}, 1)}
 		s.setReceiver(recorder)
@@ -116,7 +116,7 @@ func TestRefusedUpgradeGivesRetryDelay(t *testing.T) {
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}))
 	defer server.Close()
-	_, err := dialSocket(t.Context(), newTestConfig(t, server), server.URL, nil, nil)
+	_, err := dialSocket(t.Context(), newTestConfig(t, server), server.URL, nil)
 	var refusal *syncstate.ServerError
 	require.ErrorAs(t, err, &refusal)
 	require.EqualValues(t, 2000, refusal.RetryAfterMs)

@@ -1608,10 +1608,8 @@ type Welcome struct {
 	FailoverUrls []string `protobuf:"bytes,110,rep,name=failover_urls,json=failoverUrls,proto3" json:"failover_urls,omitempty"`
 	// The node applies Hello.subscription. A device that has sent one must disconnect without this.
 	HasSubscription bool `protobuf:"varint,170,opt,name=has_subscription,json=hasSubscription,proto3" json:"has_subscription,omitempty"`
-	// 16 opaque bytes for the next TLS 1.3 handshake, as the Go package handshakehint describes. A device may ignore them.
-	HandshakeHint []byte `protobuf:"bytes,190,opt,name=handshake_hint,json=handshakeHint,proto3" json:"handshake_hint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -1698,13 +1696,6 @@ func (x *Welcome) GetHasSubscription() bool {
 		return x.HasSubscription
 	}
 	return false
-}
-
-func (x *Welcome) GetHandshakeHint() []byte {
-	if x != nil {
-		return x.HandshakeHint
-	}
-	return nil
 }
 
 // Describes the device to operators. Each Report replaces the previous one.
@@ -3768,7 +3759,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x0fConnectionOrder\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\aR\n" +
 	"instanceId\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"\xf6\x02\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"\xce\x02\n" +
 	"\aWelcome\x12\x19\n" +
 	"\bhead_seq\x18\x01 \x01(\x04R\aheadSeq\x122\n" +
 	"\x15heartbeat_interval_ms\x18\x02 \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
@@ -3778,8 +3769,7 @@ const file_lineal_v1_sync_proto_rawDesc = "" +
 	"\x11structure_version\x18\n" +
 	" \x01(\rR\x10structureVersion\x12#\n" +
 	"\rfailover_urls\x18n \x03(\tR\ffailoverUrls\x12*\n" +
-	"\x10has_subscription\x18\xaa\x01 \x01(\bR\x0fhasSubscription\x12&\n" +
-	"\x0ehandshake_hint\x18\xbe\x01 \x01(\fR\rhandshakeHint\"o\n" +
+	"\x10has_subscription\x18\xaa\x01 \x01(\bR\x0fhasSubscription\"o\n" +
 	"\x06Report\x12'\n" +
 	"\x0freducer_version\x18\x01 \x01(\x04R\x0ereducerVersion\x12\x1d\n" +
 	"\n" +

@@ -1671,15 +1671,6 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.HandshakeHint) > 0 {
-		i -= len(m.HandshakeHint)
-		copy(dAtA[i:], m.HandshakeHint)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HandshakeHint)))
-		i--
-		dAtA[i] = 0xb
-		i--
-		dAtA[i] = 0xf2
-	}
 	if m.HasSubscription {
 		i--
 		if m.HasSubscription {
@@ -4171,10 +4162,6 @@ func (m *Welcome) SizeVT() (n int) {
 	}
 	if m.HasSubscription {
 		n += 3
-	}
-	l = len(m.HandshakeHint)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8301,40 +8288,6 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasSubscription = bool(v != 0)
-		case 190:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HandshakeHint", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.HandshakeHint = append(m.HandshakeHint[:0], dAtA[iNdEx:postIndex]...)
-			if m.HandshakeHint == nil {
-				m.HandshakeHint = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

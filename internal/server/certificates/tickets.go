@@ -53,25 +53,18 @@ func (k *ticketKeys) getHolder(certificate *tls.Certificate, version uint16) (*t
 
 // deriveTicketKeys returns the key of periodNumber first, which encrypts.
 func deriveTicketKeys(certificate *tls.Certificate, periodNumber int64) (keys [][32]byte, _ error) {
+	secret, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
 	for offset := int64(1); offset >= -earlierTicketKeyCount; offset-- {
-		key, err := deriveKey(certificate, fmt.Sprint("lineal TLS 1.3 session ticket key ", periodNumber+offset))
+		key, err := hkdf.Key(sha256.New, secret, nil, fmt.Sprint("lineal TLS 1.3 session ticket key ", periodNumber+offset), 32)
 		if err != nil {
 			return nil, err
 		}
-		keys = append(keys, key)
+		keys = append(keys, [32]byte(key))
 	}
 	return append(keys[1:], keys[0]), nil
-}
-
-// deriveKey returns an independent key for each purpose.
-func deriveKey(certificate *tls.Certificate, purpose string) (key [32]byte, _ error) {
-	secret, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
-	if err != nil {
-		return key, err
-	}
-	derived, err := hkdf.Key(sha256.New, secret, nil, purpose, len(key))
-	copy(key[:], derived)
-	return key, err
 }
 
 // install makes config use k, for the certificate that getCertificate returns.

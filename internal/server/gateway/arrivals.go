@@ -74,7 +74,6 @@ func (l *arrivalLog) removeClient(clientID string) {
 
 // observeDelivery is the delivery.Feed's OnConfirmed.
 func (f *feed) observeDelivery(now time.Time, key eventlog.EventKey) {
-	f.gateway.handshakes.PromoteStore(f.storeHash)
 	if arrivalTime, isFound := f.arrivals.takeArrival(key); isFound {
 		f.gateway.metrics.socketPushDuration.Observe((now.Sub(f.gateway.startTime) - arrivalTime).Seconds())
 	}

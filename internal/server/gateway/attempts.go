@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/wistera/lineal/internal/base/growstack"
-	"github.com/wistera/lineal/internal/protocol/handshakehint"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/admission"
 	"github.com/wistera/lineal/internal/server/rawsocket"
@@ -33,16 +32,16 @@ func getHandshakeSlotCount() int { return max(runtime.GOMAXPROCS(0)/4, 1) }
 // AdmitTLS returns a copy of config whose handshakes wait for admission, before their first signature or key exchange.
 func (g *Gateway) AdmitTLS(config *tls.Config) *tls.Config {
 	config = config.Clone()
-	g.tlsConfig.Store(config)
+	queue := g.admission.NewHandshakeQueue(getHandshakeSlotCount())
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		host, _, _ := net.SplitHostPort(hello.Conn.RemoteAddr().String())
 		ctx, cancel := context.WithTimeoutCause(hello.Context(), handshakeAdmissionTimeout, errTooManyHandshakes)
 		defer cancel()
-		if err := g.handshakes.Acquire(ctx, g.describeHandshake(host, hello)); err != nil {
+		if err := queue.Acquire(ctx, host); err != nil {
 			return nil, err
 		}
 		// The first reply ends the key exchange. The rest of the handshake waits for the client.
-		defer rawsocket.CallBeforeReply(hello.Conn, g.handshakes.Release)
+		defer rawsocket.CallBeforeReply(hello.Conn, queue.Release)
 		grant, err := g.admitHandshake(ctx, admission.Work{Tenant: host, Cost: tlsHandshakeCost})
 		if err != nil {
 			return nil, err
@@ -58,37 +57,6 @@ func (g *Gateway) AdmitTLS(config *tls.Config) *tls.Config {
 		return nil, nil //nolint:nilnil // It selects the listener's configuration.
 	}
 	return config
-}
-
-// getCertificate returns nil without TLS.
-func (g *Gateway) getCertificate() (certificate *tls.Certificate) {
-	if config := g.tlsConfig.Load(); config != nil && config.GetCertificate != nil {
-		certificate, _ = config.GetCertificate(&tls.ClientHelloInfo{}) // A handshake reports the error.
-	}
-	return certificate
-}
-
-func (g *Gateway) describeHandshake(host string, hello *tls.ClientHelloInfo) admission.Handshake {
-	hint, isValid := handshakehint.Find(hello.SupportedProtos)
-	var storeHash uint64
-	if isValid {
-		storeHash, isValid = g.hints.OpenHint(hint)
-	}
-	if !isValid {
-		return admission.Handshake{Host: host}
-	}
-	return admission.Handshake{Host: host, Hint: hint, StoreHash: storeHash, OnWait: func() {
-		if suffix := rawsocket.GetReadSuffix(hello.Conn); string(suffix[:]) == handshakehint.PushSignal {
-			g.handshakes.PromoteStore(storeHash)
-			return
-		}
-		socket := rawsocket.Unwrap(hello.Conn)
-		go func() {
-			if waitForPushSignal(socket) {
-				g.handshakes.PromoteStore(storeHash)
-			}
-		}()
-	}}
 }
 
 // admitHello only charges a connection with TLS, which has waited before: a refusal would waste its handshake.

@@ -47,8 +47,7 @@
 //
 // # Openings
 //
-// A quarter of the processors run TLS key exchanges, and further ones wait for up to 3 s. Among those with a hint
-// of package handshakehint, a store goes first once one of its devices announces a push or this node delivers an event.
+// A quarter of the processors run TLS key exchanges, and further ones wait for up to 3 s. The hosts take turns.
 // journal/failover-handshakes.md has the measurements.
 //
 // # Steering

@@ -14,7 +14,6 @@ import (
 	"github.com/wistera/lineal/internal/core/pacing"
 	"github.com/wistera/lineal/internal/protocol/eventlog"
 	"github.com/wistera/lineal/internal/protocol/wire"
-	"github.com/wistera/lineal/internal/server/certificates"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 )
 
@@ -25,9 +24,8 @@ var errFeedBehind = &refusal{code: wire.CodeOverloaded, reason: "the node fell b
 
 // feed runs a delivery.Feed. It is the backend.Listener of its store.
 type feed struct {
-	gateway   *Gateway
-	storeID   string
-	storeHash uint64
+	gateway *Gateway
+	storeID string
 	// referenceCount and unsubscribe are guarded by Gateway.mutex.
 	referenceCount int
 	unsubscribe    func()
@@ -75,7 +73,7 @@ func (g *Gateway) acquireFeed(storeID string) *feed {
 	defer g.mutex.Unlock()
 	f := g.feeds[storeID]
 	if f == nil {
-		f = &feed{gateway: g, storeID: storeID, storeHash: certificates.HashStoreID(storeID), state: delivery.NewFeed(time.Now(), storeID, g.streams), tailMemory: g.memory.tails.NewReservation(storeID)}
+		f = &feed{gateway: g, storeID: storeID, state: delivery.NewFeed(time.Now(), storeID, g.streams), tailMemory: g.memory.tails.NewReservation(storeID)}
 		f.inbox.memory.reservation = g.memory.updates.NewReservation(storeID)
 		g.feeds[storeID], f.state.OnConfirmed = f, f.observeDelivery
 		f.unsubscribe = g.backend.Subscribe(storeID, f)

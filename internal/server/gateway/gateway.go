@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"maps"
 	"math"
@@ -24,7 +23,6 @@ import (
 	"github.com/wistera/lineal/internal/protocol/earlyhello"
 	"github.com/wistera/lineal/internal/protocol/wire"
 	"github.com/wistera/lineal/internal/server/admission"
-	"github.com/wistera/lineal/internal/server/certificates"
 	"github.com/wistera/lineal/internal/server/gateway/delivery"
 	"github.com/wistera/lineal/internal/server/logread"
 	"github.com/wistera/lineal/internal/server/rawsocket"
@@ -60,10 +58,6 @@ type Gateway struct {
 	anonymous, unusedSockets anonymousSockets
 	startTime                time.Time
 	handshakeRetries         retrySchedule
-	handshakes               *admission.HandshakeQueue
-	hints                    certificates.HintCipher
-	// tlsConfig is nil before AdmitTLS.
-	tlsConfig atomic.Pointer[tls.Config]
 	// encodings maps each encodingKey to its context.CancelCauseFunc.
 	encodings sync.Map
 	// queuedSize is the sum of the sockets' queues.
@@ -98,7 +92,6 @@ func New(cluster backend.Backend, config Config) *Gateway {
 	g.config.MaxConnectionCount = config.getMaxConnectionCount(g.memory.connections.GetMaxSize())
 	g.flushes.maxWorkerCount, g.poller = coreCount, rawsocket.NewPoller(g.scheduler.RecordRead)
 	g.admission = admission.New(g.scheduler, coreCount)
-	g.handshakes, g.hints.GetCertificate = g.admission.NewHandshakeQueue(getHandshakeSlotCount()), g.getCertificate
 	g.grants = newGrantRates(coreCount)
 	g.log = logread.New(cluster, g.admission, config.Memory, 0)
 	g.lendMemoryToCache()

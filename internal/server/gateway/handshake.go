@@ -161,9 +161,6 @@ func (c *connection) joinFeed(cursor eventlog.Cursor, tokenLifetime time.Duratio
 	now := time.Now()
 	f.state.SetHeadAge(c.gateway.getHeadAge(now))
 	welcome := &wire.Welcome{TokenLifetimeMs: uint64(tokenLifetime.Milliseconds()), FailoverUrls: c.listFailoverURLs()}
-	if c.hasTLS {
-		welcome.HandshakeHint = c.gateway.hints.SealHint(f.storeHash)
-	}
 	if c.subscription == nil {
 		f.state.Add(now, c.id, c, cursor, welcome)
 	} else {

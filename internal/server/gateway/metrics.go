@@ -41,7 +41,6 @@ func newMetrics(g *Gateway) *metrics {
 	addGauge("http_readers", "Running HTTP reads of events.", func() float64 { return float64(g.countHTTPReaders()) })
 	addGauge("max_connections", "The limit on connections.", func() float64 { return float64(g.config.MaxConnectionCount) })
 	addGauge("feeds", "Stores that this node follows for its clients.", func() float64 { return float64(g.countFeeds()) })
-	addGauge("promoted_handshakes", "Waiting TLS handshakes for which a push or a delivery waits.", func() float64 { return float64(g.handshakes.CountPromoted()) })
 	addGauge("queued_bytes", "Data that waits for slow connections.", func() float64 { return float64(g.queuedSize.Load()) })
 	g.scheduler.RegisterMetrics(g.config.Registerer)
 	g.admission.RegisterMetrics(g.config.Registerer)

@@ -106,24 +106,12 @@ func (c *connection) recordSteeringConsent(hello *wire.Hello) {
 
 // checkSteering returns the error that sends a connecting device to a replica of its store.
 func (c *connection) checkSteering(hello *wire.Hello) error {
-	if c.steering.mayRedirect && !c.joinsRelayedStore(hello.GetStoreId()) {
+	if c.steering.mayRedirect {
 		if url := c.gateway.config.Steering.RequestReplica(hello.GetStoreId(), c.allowsURL); url != "" {
 			return &refusal{code: wire.CodeRedirect, reason: "another node holds the store", redirectURL: url}
 		}
 	}
 	return nil
-}
-
-// joinsRelayedStore reports whether a device stays without a call to a replica, because handshakes wait and
-// this node follows its store already. SteerDevices moves it later.
-func (c *connection) joinsRelayedStore(storeID string) bool {
-	g := c.gateway
-	if !c.steering.acceptsOptionalMove || !g.handshakes.HasWaiters() {
-		return false
-	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.countStoreDevices(storeID) > 0
 }
 
 // checkBacklog sends a device with a long backlog to a replica even without a grant. Here it would share no

@@ -14,8 +14,6 @@ const (
 	maxEncryptedSize = 32 << 10
 	// remainderTimeout closes a connection that does not accept that copy.
 	remainderTimeout = 20 * time.Second
-	// SuffixSize is that of the shortest TLS record.
-	SuffixSize = 6
 )
 
 // scratch holds the data of one TryWrite before and after its encryption.
@@ -28,8 +26,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 // does not accept at once.
 type tlsTransport struct {
 	net.Conn
-	reader     io.Reader
-	readSuffix [SuffixSize]byte
+	reader io.Reader
 
 	mutex  sync.Mutex
 	socket Writer
@@ -81,22 +78,7 @@ func Unwrap(conn net.Conn) net.Conn {
 	return conn
 }
 
-func (t *tlsTransport) Read(buffer []byte) (int, error) {
-	size, err := t.reader.Read(buffer)
-	if size >= len(t.readSuffix) {
-		t.readSuffix = [SuffixSize]byte(buffer[size-SuffixSize:])
-	}
-	return size, err
-}
-
-// GetReadSuffix returns the last bytes that TLS has read from conn, or zeros if conn is not from WrapForTLS.
-// It must not overlap a read.
-func GetReadSuffix(conn net.Conn) (suffix [SuffixSize]byte) {
-	if t, isWrapped := conn.(*tlsTransport); isWrapped {
-		return t.readSuffix
-	}
-	return suffix
-}
+func (t *tlsTransport) Read(buffer []byte) (int, error) { return t.reader.Read(buffer) }
 
 // CallBeforeReply calls callback once, before the next write to conn or its closing. If conn is
 // not from WrapForTLS, it calls it at once. callback must not use conn.

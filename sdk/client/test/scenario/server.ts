@@ -139,7 +139,6 @@ export class ScriptedServer {
             acceptsReports: false,
             acceptsPing: false,
             failoverUrls: [],
-            handshakeHint: new Uint8Array(),
             structureVersion: 0,
             hasSubscription: this.#subscription !== undefined && !get("old"),
           },

@@ -282,8 +282,6 @@ export interface Welcome {
   failoverUrls: string[];
   /** The node applies Hello.subscription. A device that has sent one must disconnect without this. */
   hasSubscription: boolean;
-  /** 16 opaque bytes for the next TLS 1.3 handshake, as the Go package handshakehint describes. A device may ignore them. */
-  handshakeHint: Uint8Array;
 }
 
 /** Describes the device to operators. Each Report replaces the previous one. */
@@ -988,9 +986,6 @@ export const Welcome: MessageFns<Welcome> = {
     }
     if (message.hasSubscription !== false) {
       writer.uint32(1360).bool(message.hasSubscription);
-    }
-    if (message.handshakeHint.length !== 0) {
-      writer.uint32(1522).bytes(message.handshakeHint);
     }
     return writer;
   },

@@ -282,8 +282,6 @@ export interface Welcome {
   failoverUrls: string[];
   /** The node applies Hello.subscription. A device that has sent one must disconnect without this. */
   hasSubscription: boolean;
-  /** 16 opaque bytes for the next TLS 1.3 handshake, as the Go package handshakehint describes. A device may ignore them. */
-  handshakeHint: Uint8Array;
 }
 
 /** Describes the device to operators. Each Report replaces the previous one. */
@@ -1697,7 +1695,6 @@ function createBaseWelcome(): Welcome {
     structureVersion: 0,
     failoverUrls: [],
     hasSubscription: false,
-    handshakeHint: new Uint8Array(0),
   };
 }
 
@@ -1777,14 +1774,6 @@ export const Welcome: MessageFns<Welcome> = {
             }
 
             message.hasSubscription = reader.bool();
-            continue;
-          }
-          case 190: {
-            if (tag !== 1522) {
-              break;
-            }
-
-            message.handshakeHint = reader.bytes();
             continue;
           }
         }
