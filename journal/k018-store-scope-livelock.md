@@ -29,10 +29,14 @@ With 100 ms of delay on every node for 35 s, on a quiet machine, alternately, wi
 
 **Fourth fix.** A long backlog now stays on the devices, so their work for each commit no longer grows with it, and the window extends while nodes stall: see [long backlogs](queue-long-backlogs.md).
 
-**Still open.** A poor link that stalls for several seconds during an overload can wait over 15 s. The backlog grows while devices are too slow to replay the window, which the test's delay does not model. From about 165 ms of added delay the links count as slow, and the growth takes 5 to 10 s as before.
+**Fifth fix.** [The window follows the rate of commits](queue-window.md), so it also grows for slow devices and on slow links.
+
+**Still open.** A poor link that stalls for several seconds during an overload can wait over 15 s. A depot keeps up with devices that need 60 µs for each event, but not with 150 µs.
+
+**Why the expected failure passed.** The test ran only seed 9, and the changes for [progress](queue-progress.md) gave that seed another course: 11.9 s instead of 17.2. The bug was not gone. With the seeds 1 to 24, 0.4.0 has two waits over 15 s, and so has the present code. The version between them has none there, but one of 17.1 s among the next two seeds. The test now tries 36 seeds, with the same limit.
 
 A larger window alone had not helped. In `bench/contention`, twice the window changed the backlog after 20 s from 9,900 to 7,600 events at 150 ms for each hop, from 34,100 to 28,200 at 600 ms, and from 27,000 to 26,200 with devices that need 200 µs for each event. It was not kept: [with such devices it doubled the fast links' p99](queue-tail.md#what-failed).
 
-**Tests.** The three tests of the window in `sequencer/congestion_test.go` fail if it keeps its full size. `stalled_upload.txt` covers both SDKs. `TestBacklogShrinksUnderLoadAfterADisturbance` guards the recovery in virtual time. `sequencer/backlog_test.go` covers the phases, and `TestWindowOnSlowLinksGrowsOnlyAfterTheBaselinePeriod` the later growth.
+**Tests.** The three tests of the window in `sequencer/congestion_test.go` fail if it keeps its full size. `stalled_upload.txt` covers both SDKs. `TestBacklogShrinksUnderLoadAfterADisturbance` guards the recovery in virtual time. `sequencer/backlog_test.go` covers the phases, and `extension_test.go` the growth.
 
 **Cost.** After a stall or a congested election, the window takes several rounds to regain its size. Devices of earlier releases still upload their whole window after each election.
