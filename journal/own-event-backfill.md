@@ -22,7 +22,7 @@ This removes the snapshot's list of own events, its abandoned state, the estimat
 
 - A page can begin inside an atomic commit, so its first run of IDs stays unread until the next page.
 - A page is requested by `seq`, so the device verifies its cursor after each.
-- Go inserts rows. TypeScript's rows are a queue, so an insertion rewrites them. It waits for a quarter of the own log's size, an error or the end of the term, which bounds the writes to about five times the log.
+- Go inserts rows. TypeScript's rows are a queue, so an insertion rewrites them. It waits for a quarter of the own log's size, an error or the end of the term, which bounds the writes to about five times the log. An insertion that exceeds the quota is reverted ([K679](k679-backfill-discards-own-events.md)).
 - A recovery took the first held event in the new log as the end of the lost ones. With a gap, that holds only once the device has reached the head (`HasGaps`).
 - Nodes compress backward pages with gzip.
 

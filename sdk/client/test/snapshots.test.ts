@@ -4,10 +4,18 @@ import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { getStartCursor } from "../src/eventlog/cursor.js";
 import { ClientEnvelope as ClientEnvelopeEncoder } from "../src/generated/lineal/v1/sync_encode_pb.js";
 import { ClientEnvelope, type ServerMessage } from "../src/generated/lineal/v1/sync_pb.js";
-import { type FetchOptions, memoryStorage, type Outcome, type Store, type StoreOptions } from "../src/index.js";
+import {
+  type FetchOptions,
+  memoryStorage,
+  type Outcome,
+  type StorageBackend,
+  type Store,
+  type StoreOptions,
+} from "../src/index.js";
 import { sqliteFileStorage } from "../src/node.js";
 import { compressPart } from "../src/snapshot/compression.js";
 import { type Manifest, sumPartSizes } from "../src/snapshot/remote.js";
+import { QuotaError } from "../src/storage/database.js";
 import { Machine } from "../src/syncstate/machine.js";
 import { StoredView } from "../src/syncstate/stored-view.js";
 import { createSocket } from "../src/transport/socket-node.js";
@@ -510,6 +518,33 @@ describe("a device", () => {
     const { syncWithFailingPages, recoverDevice } = await createSkippingFixture(50);
     await syncWithFailingPages(0, createUnavailable);
     expect(await recoverDevice(restoredCount)).toEqual(expected);
+  });
+
+  test("keeps its events and accepts commits if the insertion of skipped ones exceeds the quota", async () => {
+    const { storage: file, link, open, recoverDevice } = await createSkippingFixture(50);
+    let refusalCount = 0;
+    const storage: StorageBackend = {
+      async open(initialRows) {
+        const database = await file.open(initialRows);
+        return {
+          async runBatch(batch) {
+            // Only an insertion writes this many bytes of own events.
+            if ((batch.append.own ?? []).every((row) => row.length < 20_000)) return database.runBatch(batch);
+            refusalCount++;
+            throw new QuotaError("store");
+          },
+          checkSpace: async () => {},
+          close: () => database.close(),
+        };
+      },
+    };
+    const store = await open({ clientId: "phone", storage });
+    await expect.poll(() => refusalCount).toBeGreaterThan(0);
+    await store.commitAll(createNotes(1));
+    await store.waitUntilSynced();
+    await store.close();
+    expect(link.resources.filter((resource) => resource === "events").length).toBeLessThanOrEqual(2);
+    expect(await recoverDevice()).toEqual([51, 1500]);
   });
 
   test("resumes a download after its own restart and that of the node", async () => {

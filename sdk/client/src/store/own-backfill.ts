@@ -11,7 +11,7 @@ const MIN_INSERTED_SHARE = 0.25;
 
 /**
  * After a restore, a device may have the only copy of its client's events. This reads those that a snapshot or an
- * earlier release has left out, newest first and until signal aborts. Meanwhile the own log counts them.
+ * earlier release has left out, newest first, until signal aborts or they do not fit. The own log counts the rest.
  */
 export class OwnBackfill {
   #isRunning = false;
@@ -28,7 +28,7 @@ export class OwnBackfill {
   get #isNeeded(): boolean {
     const { machine, own } = this.replica;
     const hasUnread = (own.unread?.lastSeq ?? Infinity) > own.minUnreadSeq;
-    return hasUnread && machine.isLive && !machine.held && !this.signal.aborted;
+    return hasUnread && !own.isFull && machine.isLive && !machine.held && !this.signal.aborted;
   }
 
   startIfNeeded(): void {
@@ -64,7 +64,7 @@ export class OwnBackfill {
     const minSize = Math.min(own.size * MIN_INSERTED_SHARE, own.maxSize - own.measureEventsAfter(unread.lastSeq));
     let [events, seq, size]: [OwnEvent[], number, number] = [[], unread.lastSeq, 0];
     // A snapshot may have raised the count meanwhile.
-    const isCurrent = () => own.unread?.lastSeq === unread.lastSeq;
+    const isCurrent = () => own.unread?.lastSeq === unread.lastSeq && !own.isFull;
     const insertEvents = () => {
       if (!isCurrent() || seq === unread.lastSeq) return;
       own.insert(events, seq);

@@ -20,7 +20,11 @@ export class OwnLog implements OwnEvents {
    * It is undefined in the storage of a release that did not count them.
    */
   unread: EventRange | undefined = EMPTY_RANGE;
-  lastInsertion: symbol | undefined;
+  lastInsertion: symbol | undefined = undefined;
+  /** Whether an insertion has been reverted, so that no other should be tried. */
+  isFull = false;
+  /** This log without lastInsertion, until that is stored. It follows all other changes. */
+  private fallback: OwnLog | undefined = undefined;
 
   constructor(
     readonly maxSize: number,
@@ -29,6 +33,7 @@ export class OwnLog implements OwnEvents {
 
   /** Appends the new ones of events. It discards the oldest beyond maxSize bytes, and never only a part of an atomic commit. */
   add(events: readonly OwnEvent[]): void {
+    this.fallback?.add(events);
     for (const event of events) {
       if (event.seq <= getLastSeq(this)) continue;
       this.events.push(event.isFromOtherStorage ? { ...event, groupId: inferGroupId(event, this.events) } : event);
@@ -51,6 +56,7 @@ export class OwnLog implements OwnEvents {
 
   discardThrough(seq: number): void {
     if (seq <= this.discarded.lastSeq) return;
+    this.fallback?.discardThrough(seq);
     this.#discardBeyond(this.measureEventsAfter(seq));
   }
 
@@ -64,6 +70,7 @@ export class OwnLog implements OwnEvents {
 
   /** Takes a node's count of all the client's events up to a position that this log has reached. */
   recordCount(all: EventRange): void {
+    this.fallback?.recordCount(all);
     const eventCount = all.eventCount - this.discarded.eventCount - this.#countEvents(all.lastSeq);
     this.unread ??= EMPTY_RANGE;
     if (eventCount > this.unread.eventCount) this.unread = { ...all, eventCount };
@@ -88,11 +95,23 @@ export class OwnLog implements OwnEvents {
     let lastSeq = afterSeq;
     for (const { seq, groupId } of read.events)
       if (afterSeq > minSeq && seq === lastSeq + 1 && groupId && groupId === read.events[0]?.groupId) lastSeq++;
+    const fallback = Object.assign(new OwnLog(0), this, { events: this.events.slice() });
     const insertedCount = this.#merge(read.events.filter(({ seq }) => seq > lastSeq));
     const hasUnread = eventCount > insertedCount && lastSeq >= firstSeq;
     this.unread = hasUnread ? { firstSeq, lastSeq, eventCount: eventCount - insertedCount } : EMPTY_RANGE;
-    if (insertedCount > 0) this.lastInsertion = Symbol();
+    if (insertedCount > 0) [this.lastInsertion, this.fallback] = [Symbol(), fallback];
     this.#discardBeyond(this.maxSize);
+  }
+
+  /** Takes the lastInsertion of a stored checkpoint. */
+  confirmInsertion(insertion: symbol | undefined): void {
+    if (insertion === this.lastInsertion) this.fallback = undefined;
+    else this.fallback?.confirmInsertion(insertion);
+  }
+
+  /** Counts the events of unstored insertions as unread again. Their rewrite needs space for two copies of the rows. */
+  revertInsertions(): void {
+    while (this.fallback) Object.assign(this, this.fallback, { isFull: true });
   }
 
   /** Adds those of events that are neither held nor discarded, and returns their number. */

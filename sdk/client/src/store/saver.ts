@@ -222,6 +222,7 @@ export class Saver {
       [this.#deferredCheckpoint, this.#maxOwnSize] = [undefined, Infinity];
     }
     const claimedVersion = this.#isClaimDue && mayClaim ? this.replica.reducerVersion : undefined;
+    const insertion = checkpoint?.own.lastInsertion;
     let rows: LoadedRows;
     let newerVersion: number;
     try {
@@ -234,6 +235,8 @@ export class Saver {
     } catch (cause) {
       if (cause instanceof QuotaError) {
         this.#recordQuotaError(cause);
+        // The immediate retry may fit without them, and then no held event is discarded.
+        if (checkpoint) this.replica.own.revertInsertions();
         this.#deferredCheckpoint = checkpoint;
         this.#isReloadDue ||= isReload || (checkpoint !== undefined && !this.host.isOwner());
       } else if (cause instanceof OwnershipLostError) {
@@ -248,6 +251,7 @@ export class Saver {
     if (checkpoint) {
       [this.#deferredCheckpoint, this.#maxOwnSize] = [undefined, Infinity];
       this.replica.forgetOutcomes(checkpoint.outcomes);
+      this.replica.own.confirmInsertion(insertion);
       this.replica.own.discardThrough(checkpoint.own.discarded.lastSeq);
     }
     if (commits.length > 0) this.quotaError = undefined;
