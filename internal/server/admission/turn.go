@@ -24,8 +24,11 @@ func (r *resource) runTurn(now time.Time, store *flow, isSparse bool) {
 	if r.window == nil {
 		return
 	}
-	// The turns of several nodes must not fill a probe.
-	maxCost := min(maxTurnCost, r.window.getLimit(now))
+	maxCost := maxTurnCost
+	if base := &r.window.base; base.isProbing(now) {
+		// The turns of several nodes must not fill a probe.
+		maxCost = min(maxCost, base.probeLimit)
+	}
 	for store.hasWaiters() && turnCost+store.findFirstWaiter().work.Cost <= maxCost {
 		turnCost += r.admitFirstWaiter(now, store, isSparse)
 	}
