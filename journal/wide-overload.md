@@ -15,16 +15,16 @@ All timings are single runs on a busy machine, with three nodes on two cores. Mo
 
 Each store gained 2 ms of credit a second, and credit bypassed the window, so 99% of the cost did. The usual rates, which also bypassed it, caused [K478](k478-gradual-overload-delays-all-stores.md) and [a slow node's regression](degraded-nodes.md#a-slow-node-after-earlier-faults).
 
-**The limit** is about 165 ms at full throughput: [two epochs, and receipts of 100 ms](window-target.md#result). Now a bystander's receipt has a p50 of 12 to 21 ms and mostly a p99 of 80 to 110. Under a tenth of its pushes wait, for a median of 15 ms.
+**The limit** is about 165 ms at full throughput: [two epochs, and receipts of 100 ms](window-target.md#result). Now a bystander's receipt has a p50 of 12 to 21 ms and mostly a p99 of 80 to 110. About a tenth of its pushes wait, for a median of 15 ms.
 
 ## The queue
 | Change | Why | Its gain |
 |---|---|---|
 | A stalled virtual time advances by the mean service, and all bypasses share 30 ms | Credit must follow the throughput | With the next row: p99 from 3.6 to 8.1 s down to 0.11 to 0.17 s, but 0.4 to 1.1 s in the first window |
-| Flows are ordered by tag plus queued cost, and a backlog is charged fourfold | When a burst starts, all stores have their credit | In virtual time, the mean p99 from 639 to 544 ms |
+| Flows are ordered by tag plus queued cost, and a backlog is charged fourfold | When a burst starts, all stores have their credit | In virtual time and with a factor of three, the geometric mean of the p99 from 639 to 544 ms |
 | A turn admits all waiting pushes of a store | They share an entry and a flush | Turns of 4 instead of 2 ms: 22,900 and 24,500 events/s against 19,900 and 21,000 |
 | A deferral has no goroutine, one goroutine sends the notices, and later pushes join the waiting batch | At the start, 9,000 new goroutines and as many timers were in the run queue before each step of a commit | The first window from 0.7 s to 0.16 to 0.5 s. The three were added together |
-| Steady stores share half of their tenant's part, by their usual rates | A depot would get 1/1,500 | Without the weights, a large store had up to 4.3 s in virtual time |
+| Steady stores share half of their tenant's part, by their usual rates | A depot would get 1/1,500 | Without the weights, a large store had up to 2.3 s in virtual time |
 | They are served during a probe | A sixth of a window, halved, does not carry them | A seed near its bound exceeded it in 1 of 21 runs, instead of 2 of 6 |
 
 Wrong guesses:
@@ -64,18 +64,19 @@ One seed of the 96 misses the test's bound for the large store, and one that for
 
 | Real nodes | Bystanders' worst p99 before, s | After | Events/s before | After |
 |---|---|---|---|---|
-| `overload_wide.json` | 8.1 | 0.16 to 0.59 in nine runs of the last four versions | 23,000 | 19,600 to 24,500 |
+| `overload_wide.json` | 8.1 | 0.16 to 0.59 in eleven runs of successive versions, and 0.40 in the last | 23,000 | 18,700 to 24,500, and 21,500 |
+| The same in store scope | Not run | 1.4 and 0.68 | | 17,600 twice |
 | `overload_narrow.json`, an earlier version | 0.60, with a lagging generator | 0.20 | 20,600 | 23,300 |
 | `overload_wide_reconnect.json` | 19.8 | 0.48 to 1.1 in four runs | 6,300 to 10,200 | 8,700 to 21,800 |
 | `morning_rush.json` | Not run | 5.4, and 0.15 to 0.52 from 15 s later | | |
 | A shortened `degraded_node.json`, an earlier version: a tenth of the CPU | 2.9 | 0.68. Without admission 0.77 and 0.84 | | |
 
-Store scope, the whole `degraded_node.json` and the highest rates were not measured. In virtual time, a steady load at 80% of the capacity with collections has the p99 that it has without admission.
+The whole `degraded_node.json` and the highest rates were not compared. Three runs that I had started at the lowest priority by mistake are left out. So are four of small stores, two of each version, that got under one of their three cores. One of those, with this version, failed after latencies of 32 s. Its report was not kept, and its drain timeout of 30 s is the likely cause. All other runs passed the checker. In virtual time, a steady load at 80% of the capacity with collections has the p99 that it has without admission.
 
-**Costs.** The stores that cause a wide overload wait 1.3 to 4 s at the median instead of 2.3 to 3.4, and the largest wait longer, since they get equal shares. On a leader that always needs over 50 ms, a load that first exceeds about 1,800 events/s from one node waits for about 2 s, until a probe has confirmed the delay.
+**Costs.** The stores that cause a wide overload wait 1.1 to 5.7 s at the median instead of 2.3 to 3.4, and the largest wait longer, since they get equal shares. On a leader that always needs over 50 ms, a load that first exceeds about 1,800 events/s from one node waits for about 2 s, until a probe has confirmed the delay.
 
 ## What stands in the way
 - **The start of a burst.** Until their deferral arrives, 9,000 devices push singly. In a profile of those 0.7 s, reading them took 22% of the CPU time, the notices 9%, and the first touch of new memory 22%. A store's first push cannot be told from a bystander's.
-- **Collections and pauses.** Most later windows above 250 ms had no long wait for admission, but receipts of 380 to 540 ms. With reconnects, a collection marks for 300 to 660 ms.
+- **Collections and pauses.** Most later windows above 250 ms had no long wait for admission, but receipts of 380 to 620 ms. With reconnects, a collection marks for 300 to 660 ms.
 - **Returning devices** connect to any node, so a leader's neighbor has 1,000 feeds instead of 560. Each gateway takes its own turns, and those with little traffic never wait: 3,500 to 3,900 flushes a second against 2,400, for fewer events. Handshakes and catch-up take a further 15%, outside the window. One queue at the leader would batch across gateways; it was not built.
 - **A slow rush** delays stores near an equal share: [K681](k681-slow-rush-delays-stores-near-an-equal-share.md).
