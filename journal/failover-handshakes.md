@@ -49,10 +49,10 @@ The table below could not separate their gain from the noise. So I gave hints to
 
 | Worst window's excess p99, s | With hints | Without |
 |---|---|---|
-| The slice's crews | 4.7, 5.8 | 4.3, 5.8 |
-| Only stores of 15 devices, with 0.15 events/s | 1.8, 2.0 | 2.6, 2.5 |
+| The slice's crews | 4.7, 5.8, 3.3 | 4.3, 5.8, 4.6 |
+| Only stores of 15 devices, with 0.15 events/s | 1.8, 2.0, 1.7 | 2.6, 2.5, 3.9 |
 
-They gain a quarter with quiet stores, and nothing in the slice. There most stores are needed before a saturated node has even read their `ClientHello`, I assume. That does not pay for a mechanism before TLS that only Go devices use.
+With quiet stores, they gained 20 to 55% in every pair. In the slice they gained in one pair of three. I removed them after the first two pairs, because that did not pay for a mechanism before TLS that only Go devices use. The third pair argues for another trial, on a quiet machine.
 
 ## Result
 The slice at scale 0.04 without its storm, with the kill at 15 s, on four server cores and twelve for the generator. Two such runs shared a guest of 32 cores, whose host took up to 1.4 of them. This was before the new push window. Changes 3 and 4 and the skipped redirects are in every row, and the rule for moves in none. The table has the worst window's excess p99 in seconds, from three rounds, which all passed the checker.
@@ -70,15 +70,19 @@ The slice at scale 0.04 without its storm, with the kill at 15 s, on four server
 
 The runs with 11.1 and 27.3 s were overloaded before their kill, with 3.3 and 0.5 s. The slots' gain is clear. The smaller share and the hints each gained up to 1.3 s in the other rounds, **which is within the spread between rounds**. The default has one slot on these cores, always yields, and has the smaller share but no hints. No row has that combination.
 
-These runs are from the busy machine, with three server cores and the new push window, **and still with hints**. The old version has neither that window nor any change above.
+These runs are from the busy machine, with three server cores, at different times. The old version has neither the new push window nor any change above.
 
-| Excess p99, s | Before | After |
-|---|---|---|
-| The slice at scale 0.0225: crews; those of other nodes; the depot | 4.4; 2.3; 4.6 | 3.3, 3.8; 1.5, 1.6; 1.8, 2.3 |
-| Only stores of 15 devices: all | 9.3, 5.4, 2.4 | 1.6, 2.4, 1.9 |
-| … those of other nodes | 5.3, 3.7, 1.7 | 0.6, 0.7, 1.0 |
+| Excess p99, s | Before | With hints | The default |
+|---|---|---|---|
+| The slice at scale 0.0225: crews | 4.4 | 3.3, 3.8 | 3.3, 4.4 |
+| … those of other nodes | 2.3 | 1.5, 1.6 | 2.1, 3.7 |
+| … the depot | 4.6 | 1.8, 2.3 | 3.3, 4.0 |
+| Only stores of 15 devices | 9.3, 5.4, 2.4 | 1.6, 2.4, 1.9 | 2.2, 4.1 |
+| … those of other nodes | 5.3, 3.7, 1.7 | 0.6, 0.7, 1.0 | 0.5, 0.9 |
 
-**The return.** In one run of 70 s, the windows after the node's return had 0.13 to 0.37 s for crews, and 0.19 to 0.77 s for depots, against 0.08 and 0.16 before the kill. Its devices came back at 80 a second. I changed nothing there.
+The generator of 0.4.0 passed the checker through a kill and a restart of these nodes, at scale 0.01.
+
+**The return.** In one run of 70 s, the windows after the node's return had 0.13 to 0.37 s for crews, and 0.19 to 0.77 s for depots, against 0.08 and 0.16 before the kill. Its devices came back at 80 a second. In one of the default's runs, the window of the return had 2.8 s for crews and 3.5 s for the depot, which I did not trace. I changed nothing there.
 
 ## Wrong guesses
 - Slots alone made nothing better. A woken goroutine runs next and inherits its predecessor's time slice, so the chain of handshakes kept a preempted loop in the global queue for up to a second. Yielding cured that.
