@@ -52,7 +52,7 @@ type Config struct {
 	Logger          *slog.Logger
 	// Memory, ChargeUpload, ObserveCommit, ShardCount and RunTasks are optional; see leader.Config.
 	Memory        *memory.Account
-	ChargeUpload  func(partition uint64, storeID string, size int, mayRefuse bool) (isAdmitted bool)
+	ChargeUpload  func(partition uint64, storeID, clientID string, size int, mayRefuse bool) (isAdmitted bool)
 	ObserveCommit func(latency time.Duration)
 	ShardCount    int
 	RunTasks      func(taskCount int, run func(index int))

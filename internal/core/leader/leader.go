@@ -70,7 +70,7 @@ type Config struct {
 	// Memory is the node's account. A push beyond its store's share is refused.
 	Memory *memory.Account
 	// ChargeUpload, if set, counts size bytes of a push for the archive. It may refuse them if mayRefuse. Calls may overlap.
-	ChargeUpload func(partition uint64, storeID string, size int, mayRefuse bool) (isAdmitted bool)
+	ChargeUpload func(partition uint64, storeID, clientID string, size int, mayRefuse bool) (isAdmitted bool)
 	// ObserveCommit, if set, receives the time from each entry's first commit to its application.
 	ObserveCommit func(latency time.Duration)
 	// ShardCount is at most 256, and 0 means 1. Other nodes do not depend on it.

@@ -24,17 +24,17 @@ const (
 )
 
 // admitPush reserves the memory for push, or counts a refusal.
-func (s *shard) admitPush(target *store, push *wire.Push) bool {
+func (s *shard) admitPush(target *store, clientID string, push *wire.Push) bool {
 	versions := push.GetVersions()
 	groupEnd := slices.IndexFunc(versions, func(version *wire.Version) bool { return !version.HasSuccessor() })
 	isMinimal := len(versions) > 0 && groupEnd == len(versions)-1 && versions[0].GetChainIndex() == 0
 	size := push.SizeVT()
-	return s.chargeUpload(target, size, true) && s.reserveMemory(target, size, isMinimal)
+	return s.chargeUpload(target, clientID, size, true) && s.reserveMemory(target, size, isMinimal)
 }
 
 // chargeUpload makes a push pay for its upload to the archive, or counts a refusal.
-func (s *shard) chargeUpload(target *store, size int, mayRefuse bool) (isAdmitted bool) {
-	if isAdmitted = s.config.ChargeUpload == nil || s.config.ChargeUpload(target.partition.id, target.id, size, mayRefuse); !isAdmitted {
+func (s *shard) chargeUpload(target *store, clientID string, size int, mayRefuse bool) (isAdmitted bool) {
+	if isAdmitted = s.config.ChargeUpload == nil || s.config.ChargeUpload(target.partition.id, target.id, clientID, size, mayRefuse); !isAdmitted {
 		s.counters.RefusalCount++
 	}
 	return isAdmitted

@@ -41,7 +41,7 @@ func TestOverloadRefusesOnlyTheLargeStore(t *testing.T) {
 
 func TestSmallPushesCannotOutrunTheArchive(t *testing.T) {
 	f := newFixture(t, 1)
-	f.config.ChargeUpload = func(_ uint64, _ string, _ int, mayRefuse bool) bool { return !mayRefuse }
+	f.config.ChargeUpload = func(_ uint64, _, _ string, _ int, mayRefuse bool) bool { return !mayRefuse }
 	f.pushEvent(0, 1000)
 	require.EqualValues(t, 1, f.SumCounters().RefusalCount)
 }
@@ -58,7 +58,7 @@ func TestFullStoreAdmitsOnlyMinimalPushes(t *testing.T) {
 		for _, index := range indexes {
 			push.Versions = append(push.Versions, &wire.Version{Index: index, Record: make([]byte, recordSize)})
 		}
-		return f.shards[0].admitPush(full, push)
+		return f.shards[0].admitPush(full, "device", push)
 	}
 	require.False(t, admitPush(1200, 0, 1), "two events")
 	require.False(t, admitPush(1200, 1), "the continuation of a chain")

@@ -7,6 +7,7 @@ import (
 	"github.com/wistera/lineal/internal/base/ordered"
 	"github.com/wistera/lineal/internal/core/peerwire"
 	"github.com/wistera/lineal/internal/core/sequencer"
+	"github.com/wistera/lineal/internal/protocol/eventlog"
 )
 
 const overloadMessage = "the leader has too many unconfirmed events for this store"
@@ -63,7 +64,7 @@ func (s *shard) executeRequest(now time.Time, attached *attachment, id uint64, m
 func (s *shard) executeAppend(now time.Time, added *request, message *peerwire.Append) {
 	target := s.getStore(added.attachment.partition, added.storeID)
 	// The requester repeats this append, unless it has a turn, for which others wait.
-	if !s.chargeUpload(target, measureAppend(message), message.GetTurn() == "") {
+	if !s.chargeUpload(target, eventlog.DecodeKey(message.GetRecords()).ClientID, measureAppend(message), message.GetTurn() == "") {
 		result := sequencer.AppendResult{Status: sequencer.AppendUnavailable, Message: UploadBacklogMessage}
 		s.answerRequest(added, &peerwire.Response{AppendResult: peerwire.EncodeAppendResult(result)})
 		return

@@ -140,7 +140,7 @@ func (s *shard) receiveDeviceInput(now time.Time, source *subscription, input *p
 		s.restartChain(source, origin, max(message.GetPush().GetChain(), message.GetReplay().GetChain()), outdatedSchemaRefusal, overloadRetryDelay)
 		return
 	}
-	if push := input.GetMessage().GetPush(); push != nil && !s.admitPush(target, push) {
+	if push := input.GetMessage().GetPush(); push != nil && !s.admitPush(target, input.GetClientId(), push) {
 		s.restartChain(source, origin, push.GetChain(), sequencer.Refusal{Code: wire.CodeOverloaded, Message: overloadMessage}, overloadRetryDelay)
 		return
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,14 +24,19 @@ const (
 	packDuration = 1500 * time.Millisecond
 	// A pack, and the pushes that start an upload early, are at most probeFactor times as large as earlier ones, so that a slow bucket shows soon.
 	probeFactor = 4
+	// The bytes in transit at most double or halve in a round of writes, until one takes transitDuration plus the latency.
+	// More would only delay the oldest packs, and time out. A latency above transitDuration is probably that of a queue.
+	transitDuration, minTransitCount = 3 * time.Second, 2
 )
 
 // pushPacer relates the pushes of a node to its uploads. It is safe for concurrent use.
 type pushPacer struct {
 	limits sizeLimits
 	maxLag time.Duration
-	mutex  sync.Mutex
-	budget pushBudget
+	// transit bounds the bytes of the packs that uploads are writing.
+	transit ageSemaphore
+	mutex   sync.Mutex
+	budget  pushBudget
 	// While uploadCount is positive, the bucket is overdue after overdueTime.
 	uploadCount int
 	overdueTime time.Time
@@ -39,13 +45,15 @@ type pushPacer struct {
 	writeTime       time.Duration
 	writeChangeTime time.Time
 	refusalTime     time.Time
+	// lastLatency is the duration of the latest request for any manifest.
+	lastLatency time.Duration
 	// lastSample is the latest that began after outageEndTime, or has set it.
 	lastSample    writeSample
 	outageEndTime time.Time
 }
 
 func newPushPacer(limits sizeLimits, maxLag time.Duration) *pushPacer {
-	p := &pushPacer{limits: limits, maxLag: maxLag}
+	p := &pushPacer{limits: limits, maxLag: maxLag, transit: ageSemaphore{minHolderCount: minTransitCount, capacity: int64(limits.pack / 4)}}
 	p.initializeBudget(&p.budget, nodeBacklogShare, nodeSampleCount)
 	return p
 }
@@ -68,6 +76,8 @@ type partitionPacer struct {
 	maxSampleSize int
 	// latencies holds the durations of the last two requests for the manifest.
 	latencies [2]time.Duration
+	// eventTime is the priority of the running upload, to which it belongs.
+	eventTime time.Time
 }
 
 func (p *pushPacer) addPartition() *partitionPacer {
@@ -78,14 +88,14 @@ func (p *pushPacer) addPartition() *partitionPacer {
 }
 
 // ChargePush counts size bytes for a store that this node leads. It returns false instead if mayRefuse,
-// and the store outruns the bucket. It never waits for an upload.
-func (a *Archiver) ChargePush(partition uint64, storeID string, size int, mayRefuse bool) (isAdmitted bool) {
+// and the client outruns its share of the bucket. It never waits for an upload.
+func (a *Archiver) ChargePush(partition uint64, storeID, clientID string, size int, mayRefuse bool) (isAdmitted bool) {
 	value, isFound := a.tasksByPartition.Load(partition)
 	if !isFound {
 		return true
 	}
 	task := value.(*partitionTask)
-	isAdmitted, isUploadDue := task.pacer.chargePush(storeID, size, mayRefuse)
+	isAdmitted, isUploadDue := task.pacer.chargePush(pusherID{storeID, clientID}, int64(size), mayRefuse)
 	if isUploadDue {
 		task.requestUpload()
 	}
@@ -93,32 +103,35 @@ func (a *Archiver) ChargePush(partition uint64, storeID string, size int, mayRef
 }
 
 // chargePush takes no lock while the uploads keep up.
-func (p *partitionPacer) chargePush(storeID string, size int, mayRefuse bool) (isAdmitted, isUploadDue bool) {
+func (p *partitionPacer) chargePush(id pusherID, size int64, mayRefuse bool) (isAdmitted, isUploadDue bool) {
 	if p.isExempt.Load() {
 		return true, false
 	}
-	budgets, chargedSize := [...]*pushBudget{&p.budget, &p.node.budget}, int64(size)
-	if min(budgets[0].remainingSize.Load(), budgets[1].remainingSize.Load()) < int64(size) {
+	budgets, chargedSizes := [...]*pushBudget{&p.budget, &p.node.budget}, [...]int64{size, size}
+	if min(budgets[0].remainingSize.Load(), budgets[1].remainingSize.Load()) < size {
 		p.node.mutex.Lock()
 		defer p.node.mutex.Unlock()
-		now := time.Now()
-		isPartitionFree, isNodeFree := budgets[0].mayAdmit(now, storeID, size), budgets[1].mayAdmit(now, storeID, size)
+		now, isFree := time.Now(), false
 		switch {
-		case isPartitionFree && isNodeFree:
+		// A push that waits for its partition must not hold the node's credit.
+		case budgets[0].mayAdmit(now, id, size) && budgets[1].mayAdmit(now, id, size):
 		case p.node.uploadCount > 0 && now.After(p.node.overdueTime):
 			// A debt would stop the store after the outage.
-			chargedSize = 0
+			isFree = true
 		case mayRefuse:
 			p.node.refusalTime = now
 			// The link must not be idle meanwhile, and the estimate may be outdated.
 			return false, p.budget.pendingSize.Load() > 0
 		}
-		budgets[0].storeSizes[storeID] += size
-		budgets[1].storeSizes[storeID] += size
+		for index, budget := range budgets {
+			if chargedSizes[index] = budget.chargePush(now, id, size); isFree {
+				chargedSizes[index] = 0
+			}
+		}
 	}
-	for _, budget := range budgets {
-		budget.remainingSize.Add(-chargedSize)
-		budget.pendingSize.Add(int64(size))
+	for index, budget := range budgets {
+		budget.remainingSize.Add(-chargedSizes[index])
+		budget.pendingSize.Add(size)
 	}
 	return true, p.budget.pendingSize.Load() >= p.triggerSize.Load()
 }
@@ -160,7 +173,8 @@ func (p *partitionPacer) expectProgress() {
 }
 
 // beginUpload moves the pending pushes into an upload. endUpload must follow.
-func (p *partitionPacer) beginUpload() {
+func (p *partitionPacer) beginUpload(eventTime time.Time) {
+	p.eventTime = eventTime
 	p.node.mutex.Lock()
 	defer p.node.mutex.Unlock()
 	size := p.takePendingSize()
@@ -196,6 +210,7 @@ func (p *partitionPacer) recordLatency(startTime time.Time) {
 	p.node.mutex.Lock()
 	defer p.node.mutex.Unlock()
 	p.latencies = [2]time.Duration{p.latencies[1], time.Since(startTime)}
+	p.node.lastLatency = p.latencies[1]
 	if latency := p.getLatency(); len(p.budget.samples) == 0 && latency > 0 {
 		// A partition writes one pack at a time.
 		p.budget.rate = computeRate(p.node.limits.pack, latency)
@@ -212,20 +227,34 @@ func (p *pushPacer) addWriteCount(change int) time.Duration {
 }
 
 // measureWrite calls write for a pack of packSize bytes, with size bytes of records, whose building began at startTime.
-// It returns the next result of computePackSize.
-func (p *partitionPacer) measureWrite(size, packSize int, startTime time.Time, write func() error) (maxRecordSize int64, _ error) {
-	node := p.node
-	node.mutex.Lock()
-	earlierWriteTime := node.addWriteCount(1)
-	node.mutex.Unlock()
-	err := write()
-	node.mutex.Lock()
-	defer node.mutex.Unlock()
-	writeTime := node.addWriteCount(-1) - earlierWriteTime
+// isFull means that the pack had no memory to grow. It returns the next result of computePackSize.
+func (p *partitionPacer) measureWrite(ctx context.Context, size, packSize int, isFull bool, startTime time.Time, write func() error) (maxRecordSize int64, _ error) {
+	node, buildDuration := p.node, time.Since(startTime)
+	release, err := node.transit.acquire(ctx, p.eventTime, int64(packSize))
 	if err != nil {
 		return 0, err
 	}
-	sample := newWriteSample(max(size, packSize), float64(packSize)/float64(node.limits.pack), startTime, p.getLatency())
+	defer release()
+	startTime = time.Now().Add(-buildDuration)
+	node.mutex.Lock()
+	earlierWriteTime := node.addWriteCount(1)
+	node.mutex.Unlock()
+	err = write()
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	writeTime := node.addWriteCount(-1) - earlierWriteTime
+	targetDuration := transitDuration + min(node.lastLatency, transitDuration)
+	if growth := max(1-float64(time.Since(startTime)-buildDuration)/float64(targetDuration), -0.5); err == nil || growth < 0 {
+		node.transit.addCapacity(int64(growth*float64(packSize)), int64(node.budget.minSize))
+	}
+	if err != nil {
+		return 0, err
+	}
+	fill := float64(packSize) / float64(node.limits.pack)
+	if isFull {
+		fill = 1
+	}
+	sample := newWriteSample(max(size, packSize), fill, startTime, p.getLatency())
 	if !startTime.Before(node.outageEndTime) {
 		if sample.endTime.After(node.overdueTime) && outageFactor*sample.getRate() < node.lastSample.getRate() {
 			// If the bucket has become so slow, the next sample says so too.

@@ -35,13 +35,19 @@ type sharedLink struct {
 	// Every fifth write takes jitter longer.
 	jitter, writeCount atomic.Int64
 	turn               chan struct{}
+	// timeout, if positive, ends a write that has not stored its data by then.
+	timeout atomic.Int64
 }
 
 func (l *sharedLink) Put(ctx context.Context, key string, data []byte) error {
 	if l.writeCount.Add(1)%5 == 0 {
 		time.Sleep(time.Duration(l.jitter.Load()))
 	}
+	startTime := time.Now()
 	for chunk := range slices.Chunk(data, 512) {
+		if timeout := time.Duration(l.timeout.Load()); timeout > 0 && time.Since(startTime) > timeout {
+			return context.DeadlineExceeded
+		}
 		l.turn <- struct{}{}
 		for l.isDown.Load() && ctx.Err() == nil {
 			time.Sleep(100 * time.Millisecond)
@@ -79,6 +85,10 @@ type loadResult struct {
 
 // startPacedNode returns a node whose first store is the light one.
 func startPacedNode(t *testing.T, partitionCount, heavyStoreCount int) *pacedNode {
+	return startPacedNodeWithMemory(t, partitionCount, heavyStoreCount, 1<<30)
+}
+
+func startPacedNodeWithMemory(t *testing.T, partitionCount, heavyStoreCount int, memorySize int64) *pacedNode {
 	n := &pacedNode{t: t, random: rand.NewChaCha8([32]byte{}), appliedIndexes: make([]uint64, partitionCount)}
 	n.link = &sharedLink{turn: make(chan struct{}, 1), fakeBucket: fakeBucket{
 		objectMap: &objectMap{objects: map[string][]byte{}},
@@ -100,7 +110,7 @@ func startPacedNode(t *testing.T, partitionCount, heavyStoreCount int) *pacedNod
 	}
 	n.archiver = NewArchiver(Config{
 		Bucket: n.link, Cluster: backupwire.Source{ClusterID: "first", PartitionCount: partitionCount}, DB: n.db,
-		Logger: slog.New(slog.DiscardHandler), limits: scaledLimits, CheckID: acceptID, MemorySize: 1 << 30,
+		Logger: slog.New(slog.DiscardHandler), limits: scaledLimits, CheckID: acceptID, MemorySize: memorySize,
 		ListTerms:         func(context.Context) (map[uint64]uint64, error) { return terms, nil },
 		ConfirmLeadership: func(context.Context, uint64, uint64) error { return nil },
 	})
@@ -121,7 +131,11 @@ func (n *pacedNode) applyCommand(partition uint64, command storage.Command) {
 
 // pushEvent commits an event that does not compress, unless the archiver refuses it.
 func (n *pacedNode) pushEvent(store *pacedStore, size int) (isAdmitted bool) {
-	if !n.archiver.ChargePush(store.partition, store.id, size, true) {
+	return n.pushClientEvent(store, "device", size)
+}
+
+func (n *pacedNode) pushClientEvent(store *pacedStore, clientID string, size int) (isAdmitted bool) {
+	if !n.archiver.ChargePush(store.partition, store.id, clientID, size, true) {
 		return false
 	}
 	head, err := n.db.ReadHead(store.partition, store.id)

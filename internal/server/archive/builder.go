@@ -18,8 +18,6 @@ import (
 const (
 	// minCompressedSize is the size below which compression saves too little.
 	minCompressedSize = 512
-	// A builder needs one of the few large buffers for a pack above maxSmallPackSize.
-	maxSmallPackSize = 512 << 10
 	// pacedSize is the number of bytes between two calls of resources.pace.
 	pacedSize = 256 << 10
 )
@@ -39,7 +37,7 @@ var defaultLimits = sizeLimits{block: eventlog.TargetBlockSize, extent: 1 << 20,
 // resources is what the builders of one kind of work share.
 type resources struct {
 	limits sizeLimits
-	// largeBuffers is a semaphore, or nil for no limit.
+	// largeBuffers is the semaphore for packs above half of limits.extent, or nil for no limit.
 	largeBuffers chan struct{}
 	// pace, if set, waits until the processing of size bytes is admitted.
 	pace func(ctx context.Context, size int)
@@ -70,7 +68,8 @@ type runBuilder struct {
 	pacer         *partitionPacer
 	maxRecordSize int64
 	packStartTime time.Time
-	recordSize    int
+	// fragmentRecordSize is that of the open extent.
+	recordSize, fragmentRecordSize int
 
 	storeID  string
 	timeline uint64
@@ -136,7 +135,7 @@ func (b *runBuilder) joinSmallBlocks() {
 	if b.fragment.GetBlockCost()+block.GetSize() > eventlog.MaxPlainSize {
 		b.writeFragment()
 	}
-	b.recordSize += block.GetSize()
+	b.fragmentRecordSize += block.GetSize()
 	if b.fragment.AppendBlock(block); b.fragment.GetBlockCost() >= b.limits.extent {
 		b.writeFragment()
 	}
@@ -203,6 +202,10 @@ func (b *runBuilder) writeFragment() {
 		return
 	}
 	fragment.StoreId, b.fragment, b.tombstoneSize = b.storeID, &backupwire.Fragment{}, 0
+	if b.pacer != nil && !b.tryReserveBuffer() {
+		b.endPack(true)
+	}
+	b.recordSize, b.fragmentRecordSize = b.recordSize+b.fragmentRecordSize, 0
 	offset := len(b.buffer)
 	checksum := b.appendMessage(fragment)
 	b.extents.Extents = append(b.extents.Extents, &backupwire.Extent{
@@ -213,15 +216,37 @@ func (b *runBuilder) writeFragment() {
 		b.packStoreCount, b.lastPackedStoreID = b.packStoreCount+1, b.storeID
 	}
 	if len(b.buffer) >= b.limits.pack || b.pacer != nil && int64(b.recordSize) >= b.maxRecordSize {
-		pack := b.getOpenPack()
-		pack.Size, pack.IsFinal = uint64(len(b.buffer)), b.packStoreCount*b.limits.extent <= len(b.buffer)
-		b.writePack(pack.Name)
+		b.endPack(false)
 	}
+}
+
+// endPack gets whether the pack lacks the memory to grow.
+func (b *runBuilder) endPack(isFull bool) {
+	pack := b.getOpenPack()
+	pack.Size, pack.IsFinal = uint64(len(b.buffer)), b.packStoreCount*b.limits.extent <= len(b.buffer)
+	b.writePack(pack.Name, isFull)
+}
+
+func (b *runBuilder) needsLargeBuffer() bool {
+	return len(b.buffer) > b.limits.extent/2 && b.largeBuffers != nil && !b.hasLargeBuffer
+}
+
+// tryReserveBuffer reports whether the open pack may grow without a wait, in which an upload would lose its priority.
+func (b *runBuilder) tryReserveBuffer() bool {
+	if b.needsLargeBuffer() {
+		select {
+		case b.largeBuffers <- struct{}{}:
+			b.hasLargeBuffer = true
+		default:
+			return false
+		}
+	}
+	return true
 }
 
 func (b *runBuilder) appendMessage(message proto.Message) (checksum uint32) {
 	offset := len(b.buffer)
-	if offset > maxSmallPackSize && b.largeBuffers != nil && !b.hasLargeBuffer && b.err == nil {
+	if b.pacer == nil && b.needsLargeBuffer() && b.err == nil {
 		select {
 		case b.largeBuffers <- struct{}{}:
 			b.hasLargeBuffer = true
@@ -245,10 +270,10 @@ func (b *runBuilder) chargeWork() {
 	b.chargedSize = b.size
 }
 
-func (b *runBuilder) writePack(name string) {
+func (b *runBuilder) writePack(name string, isFull bool) {
 	write := func() error { return b.bucket.Put(b.ctx, b.buildPackKey(name), b.buffer) }
 	if b.err == nil && b.pacer != nil {
-		b.maxRecordSize, b.err = b.pacer.measureWrite(b.recordSize, len(b.buffer), b.packStartTime, write)
+		b.maxRecordSize, b.err = b.pacer.measureWrite(b.ctx, b.recordSize, len(b.buffer), isFull, b.packStartTime, write)
 	} else if b.err == nil {
 		b.err = write()
 	}
@@ -282,7 +307,7 @@ func (b *runBuilder) finishRun(origin *backupwire.RunOrigin) (*backupwire.Run, e
 	if b.err == nil {
 		completeRun(run, pack.Name, b.buffer)
 	}
-	b.writePack(pack.Name)
+	b.writePack(pack.Name, false)
 	b.releaseBuffer()
 	return run, b.err
 }

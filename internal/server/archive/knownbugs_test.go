@@ -16,7 +16,7 @@ import (
 func TestKnownBugSuddenLoadOutrunsABucketOfUnknownBandwidth(t *testing.T) {
 	knownbug.ExpectFailure(t, "K619", "the archive lacks an old event")
 	synctest.Test(t, func(t *testing.T) {
-		require.Less(t, startPacedNode(t, 16, 16).offerLoad(20*linkRate, 45*time.Second).maxLag, 30*time.Second, "the archive lacks an old event")
+		require.Less(t, startPacedNode(t, 16, 16).offerLoad(60*linkRate, 45*time.Second).maxLag, 30*time.Second, "the archive lacks an old event")
 	})
 }
 

@@ -112,7 +112,8 @@ func TestRevivalBeforeAnUpgradeEndsADeletion(t *testing.T) {
 		w.commitEvents("crew", 3, 0)
 		time.Sleep(time.Minute)
 		w.deleteStore("crew")
-		time.Sleep(time.Minute)
+		// An upload is due at each full minute, and its request would outlive the crash.
+		time.Sleep(time.Minute + DefaultInterval/2)
 		w.leader.Load().crash()
 		objects := partitionObjects{w.newBucket(nil), 0}
 		manifest, version, err := objects.readManifest(t.Context())

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -162,14 +163,23 @@ func (t *partitionTask) run() {
 	}
 }
 
+// estimateEventTime returns a time before the oldest event that the archive lacks. The result is at most half of the
+// maximum lag before the latest attempt, so that a partition with a long backlog takes turns with the others.
+func (t *partitionTask) estimateEventTime() time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.MaxFunc([]time.Time{t.lagStarts[t.partition].time, t.attemptTime.Add(-t.config.getMaxLag() / 2)}, time.Time.Compare)
+}
+
 // attemptUpload returns the time until the next attempt.
 func (t *partitionTask) attemptUpload(dueTime time.Time) time.Duration {
-	release, err := acquireSlot(t.ctx, t.uploadSlots)
+	eventTime := t.estimateEventTime()
+	release, err := t.uploadSlots.acquire(t.ctx, eventTime, 1)
 	if err != nil {
 		return 0
 	}
 	startTime := time.Now()
-	t.pacer.beginUpload()
+	t.pacer.beginUpload(eventTime)
 	storeErr, err := t.uploadAndVerify(startTime)
 	var backlogSize int64
 	if release(); err == nil {

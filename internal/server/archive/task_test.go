@@ -118,7 +118,7 @@ func (w *world) offerLoad(archiver *Archiver, duration time.Duration) (commitTim
 	const eventCount, eventSize = 40, 100
 	commitTimes = map[uint64]time.Time{}
 	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(50 * time.Millisecond) {
-		if archiver.ChargePush(0, "crew", eventCount*eventSize, true) {
+		if archiver.ChargePush(0, "crew", "device", eventCount*eventSize, true) {
 			w.commitEvents("crew", eventCount, 0)
 			commitTimes[w.readHead("crew").Seq] = time.Now()
 		} else {
@@ -149,7 +149,7 @@ func TestPushesCannotOutrunAWorkingArchive(t *testing.T) {
 			require.True(t, seq <= archivedSeq || !commitTime.Before(completeTime), "event %d precedes the complete time", seq)
 		}
 		assert.Less(t, time.Since(completeTime), time.Minute)
-		assert.True(t, archiver.ChargePush(0, "other", 1<<20, true))
+		assert.True(t, archiver.ChargePush(0, "other", "device", 1<<20, true))
 
 		isDown.Store(true)
 		time.Sleep(5 * time.Second)
@@ -212,14 +212,11 @@ func TestLateAttemptResetsTheLagOnlyInAConfirmedTerm(t *testing.T) {
 			time.Sleep(time.Minute + time.Second)
 			// Occupied slots delay the attempts as a pause does.
 			archiver := w.leader.Load().archiver
-			for range cap(archiver.uploadSlots) {
-				archiver.uploadSlots <- struct{}{}
-			}
+			release, err := archiver.uploadSlots.acquire(t.Context(), time.Time{}, maxUploadCount)
+			require.NoError(t, err)
 			isDeposed.Store(hasSuccessor)
 			time.Sleep(time.Minute)
-			for range cap(archiver.uploadSlots) {
-				<-archiver.uploadSlots
-			}
+			release()
 			time.Sleep(2 * DefaultInterval)
 			age := archiver.ListLags([]uint64{0})[0].Age
 			assert.Equal(t, hasSuccessor, age > DefaultInterval, "the lag is %v", age)

@@ -91,9 +91,9 @@ func (u *Uploader) confirmLeadership(ctx context.Context, partition, term uint64
 }
 
 // ChargePush is leader.Config.ChargeUpload.
-func (u *Uploader) ChargePush(partition uint64, storeID string, size int, mayRefuse bool) (isAdmitted bool) {
+func (u *Uploader) ChargePush(partition uint64, storeID, clientID string, size int, mayRefuse bool) (isAdmitted bool) {
 	archiver := u.archiver.Load()
-	return archiver == nil || archiver.ChargePush(partition, storeID, size, mayRefuse)
+	return archiver == nil || archiver.ChargePush(partition, storeID, clientID, size, mayRefuse)
 }
 
 // BeginShutdown must precede the handover of the node's leaderships.
