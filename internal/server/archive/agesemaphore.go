@@ -14,7 +14,7 @@ type ageSemaphore struct {
 
 	mutex                sync.Mutex
 	capacity, usedWeight int64
-	holderCount          int
+	holders              []*ageWaiter
 	// waiters is in the order of eventTime.
 	waiters []*ageWaiter
 }
@@ -23,11 +23,15 @@ type ageWaiter struct {
 	eventTime time.Time
 	weight    int64
 	isGranted chan struct{}
+	// From lateDuration after grantTime on, a holder is late, unless that is 0.
+	lateDuration time.Duration
+	grantTime    time.Time
 }
 
-// acquire waits until the holders leave some capacity, which weight may exceed.
-func (s *ageSemaphore) acquire(ctx context.Context, eventTime time.Time, weight int64) (release func(), _ error) {
-	waiter := &ageWaiter{eventTime, weight, make(chan struct{})}
+// acquire waits until the holders leave some capacity, which weight may exceed. If the caller holds it for longer
+// than a positive lateDuration, only minHolderCount others that are not late hold it meanwhile.
+func (s *ageSemaphore) acquire(ctx context.Context, eventTime time.Time, weight int64, lateDuration time.Duration) (release func(), _ error) {
+	waiter := &ageWaiter{eventTime: eventTime, weight: weight, isGranted: make(chan struct{}), lateDuration: lateDuration}
 	s.applyChange(func() {
 		index := len(s.waiters)
 		for index > 0 && s.waiters[index-1].eventTime.After(eventTime) {
@@ -40,7 +44,8 @@ func (s *ageSemaphore) acquire(ctx context.Context, eventTime time.Time, weight 
 			if index := slices.Index(s.waiters, waiter); index >= 0 {
 				s.waiters = slices.Delete(s.waiters, index, index+1)
 			} else {
-				s.holderCount, s.usedWeight = s.holderCount-1, s.usedWeight-weight
+				index = slices.Index(s.holders, waiter)
+				s.holders, s.usedWeight = slices.Delete(s.holders, index, index+1), s.usedWeight-weight
 			}
 		})
 	}
@@ -66,8 +71,20 @@ func (s *ageSemaphore) addCapacity(change, minCapacity int64) {
 func (s *ageSemaphore) applyChange(change func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for change(); len(s.waiters) > 0 && (s.usedWeight < s.capacity || s.holderCount < s.minHolderCount); s.waiters = s.waiters[1:] {
-		s.holderCount, s.usedWeight = s.holderCount+1, s.usedWeight+s.waiters[0].weight
-		close(s.waiters[0].isGranted)
+	for change(); len(s.waiters) > 0 && s.hasCapacity(); s.waiters = s.waiters[1:] {
+		first := s.waiters[0]
+		s.holders, s.usedWeight, first.grantTime = append(s.holders, first), s.usedWeight+first.weight, time.Now()
+		close(first.isGranted)
 	}
+}
+
+// hasCapacity requires the mutex.
+func (s *ageSemaphore) hasCapacity() bool {
+	lateCount := 0
+	for _, holder := range s.holders {
+		if holder.lateDuration > 0 && time.Since(holder.grantTime) > holder.lateDuration {
+			lateCount++
+		}
+	}
+	return len(s.holders) < s.minHolderCount || s.usedWeight < s.capacity && (lateCount == 0 || len(s.holders)-lateCount < s.minHolderCount)
 }

@@ -50,10 +50,15 @@ func (n *pacedNode) runClients(clients []*retryingClient, warmupDuration, durati
 
 func TestPacedUploadsOfManyPartitionsKeepTheLossBound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const duration, eventSize = time.Minute, 400
-		n := startPacedNodeWithMemory(t, 96, 100, 128<<20)
+		const duration, eventSize, partitionCount = time.Minute, 400, 96
+		n := startPacedNodeWithMemory(t, partitionCount, 100, 128<<20)
+		n.link.timeout.Store(int64(16 * time.Second))
 		var clients []*retryingClient
-		for _, store := range n.stores {
+		for index, store := range n.stores {
+			if index < 12 {
+				// The packs of these partitions are larger than the others.
+				store.partition %= 2
+			}
 			clients = append(clients, &retryingClient{store: store, eventSize: eventSize, period: time.Second})
 		}
 		assert.Less(t, n.runClients(clients, 45*time.Second, duration), 30*time.Second)

@@ -212,7 +212,7 @@ func TestLateAttemptResetsTheLagOnlyInAConfirmedTerm(t *testing.T) {
 			time.Sleep(time.Minute + time.Second)
 			// Occupied slots delay the attempts as a pause does.
 			archiver := w.leader.Load().archiver
-			release, err := archiver.uploadSlots.acquire(t.Context(), time.Time{}, maxUploadCount)
+			release, err := archiver.uploadSlots.acquire(t.Context(), time.Time{}, maxUploadCount, 0)
 			require.NoError(t, err)
 			isDeposed.Store(hasSuccessor)
 			time.Sleep(time.Minute)
