@@ -16,4 +16,4 @@ Status: partly fixed
 
 **Tests.** `TestPushesCannotOutrunASlowArchive` and `TestImportCannotOutrunTheArchive` were the expected failures. `backpressure_test.go` has the others, and `TestImportContinuesAfterARepeatedBlock` the import's window. `TestSmallPushesCannotOutrunTheArchive` replaces the test of the exemption.
 
-**Expected failure.** `TestKnownBugSuddenLoadOutrunsABucketOfUnknownBandwidth`.
+**Expected failure.** `TestKnownBugSuddenLoadOutrunsABucketOfUnknownBandwidth`, with 60 times the bandwidth. Its former load of 20 times [now keeps the bound](upload-order-and-push-shares.md).

@@ -11,7 +11,7 @@
 
 A push's wait then depends only on what the bucket has done before. An outage makes no push slower than it was, and ends the limit at the first failure, or once no request has ended for 2 s plus twice the expected time.
 
-The rate is the uploaded bytes divided by the time in which any write was in transfer, without the latency that the manifest's requests show. That is never below the throughput, so a steady load that the uploads carry is not limited. The backlog may take 7.5 s for a partition and 10 s for the node, and a larger one gets half of the rate. Half of that is reserved for equal shares, so a store that pushes little does not wait. A push takes no lock while the budget lasts.
+The rate is the uploaded bytes divided by the time in which any write was in transfer, without the latency that the manifest's requests show. That is never below the throughput, so a steady load that the uploads carry is not limited. The backlog may take 7.5 s for a partition and 10 s for the node, and a larger one gets half of the rate. Half of that is reserved for equal shares, so a store that pushes little does not wait. A push takes no lock while the budget lasts. [A later entry](upload-order-and-push-shares.md) adds the order of uploads and of waiting pushes; the figures below precede it.
 
 ## Results
 

@@ -133,7 +133,7 @@ func NewArchiver(config Config) *Archiver {
 		config: config, meter: meter, nodePacer: newPushPacer(config.limits, config.getMaxLag()),
 		uploadResources: resources{config.limits, make(chan struct{}, largeCount), nil},
 		repackResources: resources{config.limits, make(chan struct{}, (largeCount+3)/4), config.Pace},
-		uploadSlots:     &ageSemaphore{capacity: uploadCount}, repackSlots: make(chan struct{}, uploadCount/4),
+		uploadSlots:     &ageSemaphore{minHolderCount: minTransitCount, capacity: uploadCount}, repackSlots: make(chan struct{}, uploadCount/4),
 		warnings: rate.Sometimes{Interval: warningInterval}, claimLock: make(chan struct{}, 1), partitions: map[uint64]*partitionTask{},
 		lagStarts: map[uint64]lagStart{}, quietEndTime: time.Now().Add(startupQuietPeriod),
 	}

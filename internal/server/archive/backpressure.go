@@ -27,8 +27,6 @@ const (
 	// The bytes in transit at most double or halve in a round of writes, until one takes transitDuration plus the latency.
 	// More would only delay the oldest packs, and time out. A latency above transitDuration is probably that of a queue.
 	transitDuration, minTransitCount = 3 * time.Second, 2
-	// With busyUploadCount uploads running, a push that waits only for the node's budget starts no other.
-	busyUploadCount = 8
 )
 
 // pushPacer relates the pushes of a node to its uploads. It is safe for concurrent use.
@@ -123,7 +121,7 @@ func (p *partitionPacer) chargePush(id pusherID, size int64, mayRefuse bool) (is
 		case mayRefuse:
 			p.node.refusalTime = now
 			// The link must not be idle meanwhile, and the estimate may be outdated.
-			return false, p.budget.pendingSize.Load() > 0 && (p.node.uploadCount < busyUploadCount || len(p.budget.queue.waiters) > 0)
+			return false, p.budget.pendingSize.Load() > 0
 		}
 		for index, budget := range budgets {
 			if chargedSizes[index] = budget.chargePush(now, id, size); isFree {
@@ -232,14 +230,7 @@ func (p *pushPacer) addWriteCount(change int) time.Duration {
 // isFull means that the pack had no memory to grow. It returns the next result of computePackSize.
 func (p *partitionPacer) measureWrite(ctx context.Context, size, packSize int, isFull bool, startTime time.Time, write func() error) (maxRecordSize int64, _ error) {
 	node, buildDuration := p.node, time.Since(startTime)
-	node.mutex.Lock()
-	targetDuration, lateDuration := transitDuration+min(node.lastLatency, transitDuration), time.Duration(0)
-	node.mutex.Unlock()
-	if node.isLimiting() {
-		// Writes share a link equally, so a stream of small packs would starve a large one.
-		lateDuration = targetDuration
-	}
-	release, err := node.transit.acquire(ctx, p.eventTime, int64(packSize), lateDuration)
+	release, err := node.transit.acquire(ctx, p.eventTime, int64(packSize), 0)
 	if err != nil {
 		return 0, err
 	}
@@ -252,6 +243,7 @@ func (p *partitionPacer) measureWrite(ctx context.Context, size, packSize int, i
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	writeTime := node.addWriteCount(-1) - earlierWriteTime
+	targetDuration := transitDuration + min(node.lastLatency, transitDuration)
 	if growth := max(1-float64(time.Since(startTime)-buildDuration)/float64(targetDuration), -0.5); err == nil || growth < 0 {
 		node.transit.addCapacity(int64(growth*float64(packSize)), int64(node.budget.minSize))
 	}
@@ -273,6 +265,9 @@ func (p *partitionPacer) measureWrite(ctx context.Context, size, packSize int, i
 		}
 		node.lastSample = sample
 	}
+	if float64(time.Since(p.eventTime)) > lateLagShare*float64(node.maxLag) {
+		node.budget.lateUploadTime = time.Now()
+	}
 	p.maxSampleSize = max(p.maxSampleSize, size)
 	p.isExempt.Store(false)
 	p.setUploadSize(p.budget.uploadSize-int64(size), true)
@@ -285,6 +280,18 @@ func (p *pushPacer) isLimiting() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return time.Since(p.refusalTime) < p.maxLag
+}
+
+// computeLateDuration returns the duration after which an upload gets a larger part of a saturated link, or 0.
+// Writes share the link equally, so a stream of small uploads would otherwise starve a large one.
+func (p *pushPacer) computeLateDuration() time.Duration {
+	const requestCount = 3
+	if !p.isLimiting() {
+		return 0
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return transitDuration + requestCount*p.lastLatency
 }
 
 // uploadPlan bounds an upload, so that no store's events wait for another's backlog.

@@ -12,6 +12,8 @@ const (
 	// While pushes wait, the backlog's limit falls to pacedBacklogShare of itself. Partitions that take turns make
 	// the oldest event twice as old as the backlog is long, and the estimate of a saturated link is somewhat too high.
 	pacedBacklogShare = 0.6
+	// It halves again while uploads store events that are older than lateLagShare of the maximum lag.
+	lateLagShare = 0.6
 )
 
 // pushBudget is the token bucket of one backlog. pushPacer.mutex guards the fields that are not atomic.
@@ -27,8 +29,8 @@ type pushBudget struct {
 	refillTime    time.Time
 	queue         pushQueue
 	// From newStoreTime on, the first push of another store may pass the queue.
-	periodStart, newStoreTime time.Time
-	refusalTime               time.Time
+	periodStart, newStoreTime   time.Time
+	refusalTime, lateUploadTime time.Time
 }
 
 func (b *pushBudget) getMaxBacklogSize() int64 {
@@ -63,7 +65,9 @@ func (b *pushBudget) update(now time.Time, hasProgress bool) {
 	b.serveQueue()
 	maxSize := b.getMaxBacklogSize()
 	if now.Sub(b.refusalTime) < pusherTimeout {
-		maxSize = int64(pacedBacklogShare * float64(maxSize))
+		if maxSize = int64(pacedBacklogShare * float64(maxSize)); now.Sub(b.lateUploadTime) < transitDuration {
+			maxSize /= 2
+		}
 	}
 	freeSize := maxSize - b.getBacklogSize() - b.queue.creditSize
 	// A store that has not used its rate keeps a part of it for a burst.

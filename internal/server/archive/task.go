@@ -174,7 +174,7 @@ func (t *partitionTask) estimateEventTime() time.Time {
 // attemptUpload returns the time until the next attempt.
 func (t *partitionTask) attemptUpload(dueTime time.Time) time.Duration {
 	eventTime := t.estimateEventTime()
-	release, err := t.uploadSlots.acquire(t.ctx, eventTime, 1, 0)
+	release, err := t.uploadSlots.acquire(t.ctx, eventTime, 1, t.nodePacer.computeLateDuration())
 	if err != nil {
 		return 0
 	}

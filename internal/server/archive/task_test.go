@@ -212,11 +212,17 @@ func TestLateAttemptResetsTheLagOnlyInAConfirmedTerm(t *testing.T) {
 			time.Sleep(time.Minute + time.Second)
 			// Occupied slots delay the attempts as a pause does.
 			archiver := w.leader.Load().archiver
-			release, err := archiver.uploadSlots.acquire(t.Context(), time.Time{}, maxUploadCount, 0)
-			require.NoError(t, err)
+			var releases []func()
+			for range archiver.uploadSlots.capacity {
+				release, err := archiver.uploadSlots.acquire(t.Context(), time.Time{}, 1, 0)
+				require.NoError(t, err)
+				releases = append(releases, release)
+			}
 			isDeposed.Store(hasSuccessor)
 			time.Sleep(time.Minute)
-			release()
+			for _, release := range releases {
+				release()
+			}
 			time.Sleep(2 * DefaultInterval)
 			age := archiver.ListLags([]uint64{0})[0].Age
 			assert.Equal(t, hasSuccessor, age > DefaultInterval, "the lag is %v", age)
