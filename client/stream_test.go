@@ -282,6 +282,24 @@ func TestOffsetPagerIsCaughtAndCursorPagerIsNot(t *testing.T) {
 	server := client.Server{URLs: startCluster(t).URLs()}
 	const eventCountPerStore, interval = 1000, 2 * time.Millisecond // 1,000 events/s from two stores
 	stores := []*client.Store{openStore(t, server.URLs, client.Options{}), openStore(t, server.URLs, client.Options{})}
+	var wrong offsetPager
+	var right timeline
+	readPages := func() {
+		wrong.readPage(t, stores[0])
+		page, err := stores[0].ReadPage(newContext(t), client.PageOptions{After: right.cursor, IncludePending: true})
+		require.NoError(t, err)
+		for _, message := range page.Messages {
+			require.NoError(t, right.apply(message))
+		}
+	}
+	// On a busy machine, the pagers can lag behind every rebase of the load below.
+	stores[0].GoOffline()
+	commit(t, stores[0], newEvent("note", "overtaken"))
+	readPages()
+	confirm(t, stores[1], newEvent("note", "first"))
+	stores[0].GoOnline()
+	require.NoError(t, stores[0].WaitUntilSynced(newContext(t)))
+	const eventCount = 2*eventCountPerStore + 2
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	start := time.Now()
@@ -294,16 +312,9 @@ func TestOffsetPagerIsCaughtAndCursorPagerIsNot(t *testing.T) {
 			}
 		})
 	}
-	var wrong offsetPager
-	var right timeline
-	for len(right.confirmed) < 2*eventCountPerStore || len(wrong.rows) < 2*eventCountPerStore {
+	for len(right.confirmed) < eventCount || len(wrong.rows) < eventCount {
 		require.Less(t, time.Since(start), testTimeout)
-		wrong.readPage(t, stores[0])
-		page, err := stores[0].ReadPage(newContext(t), client.PageOptions{After: right.cursor, IncludePending: true})
-		require.NoError(t, err)
-		for _, message := range page.Messages {
-			require.NoError(t, right.apply(message))
-		}
+		readPages()
 		time.Sleep(10 * time.Millisecond)
 	}
 	log := checkConvergence(t, server, stores...)

@@ -8,12 +8,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wistera/lineal/internal/core/placement"
 	"github.com/wistera/lineal/internal/harness/testcluster"
 )
 
 func TestQuotasRefuseEveryWayToWriteUntilTheyAreRaised(t *testing.T) {
 	t.Parallel()
-	f := newClusterFixture(t, t.TempDir(), testcluster.Options{})
+	const partitionCount = 8
+	f := newClusterFixture(t, t.TempDir(), testcluster.Options{PartitionCount: partitionCount})
 	payload := fmt.Sprintf("%q", strings.Repeat("x", 1000))
 	push := func(storeID string) []string {
 		return []string{"push", storeID, "--type=noted", "--data", payload, "--retry-timeout=200ms"}
@@ -40,12 +42,15 @@ func TestQuotasRefuseEveryWayToWriteUntilTheyAreRaised(t *testing.T) {
 	f.Restart(0)
 	waitForOutput("quota_exceeded", push("acme/a")...)
 	// Each node learns of a full prefix by itself, so another partition's leader may know it later.
-	importCount := 0
+	storeID, suffix := "acme/imported", 0
+	partition := placement.FindPartition(storeID, partitionCount)
 	waitUntil(t, func(t *assert.CollectT) {
-		importCount++
-		storeID := fmt.Sprint("acme/imported-", importCount)
 		if _, err := f.run(export, "import", storeID, "--retry-timeout=1s"); !assert.ErrorContains(t, err, "quota_exceeded") {
 			_, _ = f.run("", "admin", "delete-store", storeID, "--yes") // It would keep the prefix full below.
+			for isFound := false; !isFound; suffix++ {
+				storeID = fmt.Sprint("acme/imported-", suffix)
+				isFound = placement.FindPartition(storeID, partitionCount) == partition
+			}
 		}
 	})
 	f.mustRun("", "admin", "delete-store", "acme/a", "--yes")
