@@ -25,6 +25,7 @@ Each entry has the problem, the options with their measurements, what failed, an
 - [The deduplication index](deduplication.md)
 - [Conflicts for any base](conflict-index.md)
 - [Progress in the rebase queue](queue-progress.md)
+- [A window that follows the rate of commits](queue-window.md)
 
 ### Replication and failures
 
@@ -60,6 +61,8 @@ Each entry has the problem, the options with their measurements, what failed, an
 - [What a purge depends on](purge-conditions.md)
 - [When the archive's deletion ends](archived-deletion.md)
 - [What a restore returns while a store's timeline changes](restore-point.md)
+- [Pacing pushes at the bucket's rate](push-pacing.md)
+- [The order of uploads, and equal shares for paced pushes](upload-order-and-push-shares.md)
 
 ### A node's cost and latency
 
@@ -96,6 +99,10 @@ Each entry has the problem, the options with their measurements, what failed, an
 - [A storm on saturated cores](storm-admission.md)
 - [Garbage collections in a storm](storm-garbage.md)
 - [The storm and the fleet on separate machines](storm-on-separate-machines.md)
+- [Overload through many stores](wide-overload.md)
+- [What a storm's budget is spent on](storm-lane.md)
+- [A budget for a storm on a nearly full machine](storm-budget.md)
+- [The handshakes of a failover](failover-handshakes.md)
 
 ### HTTP, tokens and the command line
 
@@ -144,6 +151,8 @@ Each entry has the problem, the options with their measurements, what failed, an
 - [The dispatch board](dispatch-board.md)
 - [The LiveStore provider](livestore.md)
 - [Exact LiveStore rebases, and pending events that fail in one](livestore-exact-rebase.md)
+- [Reading a client's earlier events after a snapshot](own-event-backfill.md)
+- [Torn sectors in a device's SQLite file](sqlite-torn-sectors.md)
 
 ### Testing
 
@@ -660,7 +669,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K475](k475-revoked-key-reports-stale-decision.md) | fixed | A revoked key made a correct decision count as stale |
 | [K476](k476-query-result-keeps-old-order.md) | fixed | A query's result kept an old order of its members |
 | [K477](k477-removal-trusts-report-from-before-a-move.md) | fixed | A removal trusts a report from before a cancelled move |
-| [K478](k478-gradual-overload-delays-all-stores.md) | **open** | A gradual overload delays all stores |
+| [K478](k478-gradual-overload-delays-all-stores.md) | fixed | A gradual overload delays all stores |
 | [K479](k479-live-outlasts-dead-connection.md) | **open** | In an idle store, the state `live` outlasts a dead connection by 22 s |
 | [K480](k480-full-disk-misses-deletions.md) | **open** | Deletions do not reach a lagging node with a full disk |
 | [K481](k481-offline-reload-discards-lost-events.md) | fixed | At a full quota, an offline reload discards events that a restore has lost |
@@ -719,7 +728,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K534](k534-concatenated-list-restores-deleted-store.md) | fixed | A concatenated `--deleted-stores` file brings a deleted store back |
 | [K537](k537-interrupted-loss-keeps-reused-numbers.md) | fixed | An interrupted `accept-data-loss` leaves reused numbers trusted |
 | [K538](k538-reset-after-conflict-trusts-reused-numbers.md) | fixed | A reset beside a conflicting history trusts reused numbers |
-| [K539](k539-livestore-tab-stalls-after-renderer-crash.md) | **partly fixed** | After one LiveStore tab crashes, the others silently store and sync nothing |
+| [K539](k539-livestore-tab-stalls-after-renderer-crash.md) | fixed | After one LiveStore tab crashes, the others silently store and sync nothing |
 | [K540](k540-interrupted-join-stops-first-node.md) | fixed | A crash during a join stops a growing cluster until an operator intervenes |
 | [K541](k541-conflicting-replica-acknowledges-events.md) | **partly fixed** | A replica of another history acknowledges events that no other replica stores |
 | [K542](k542-failed-sync-leaves-gap-in-log.md) | fixed | After a failed sync, a restart builds on a record that is not on the disk |
@@ -760,8 +769,8 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K577](k577-handover-cancels-turn.md) | fixed | A leader's handover cancels a granted turn |
 | [K578](k578-device-keeps-selection-after-import.md) | fixed | A device keeps its selection after an import with other topics |
 | [K579](k579-reader-keeps-selection-after-import.md) | **open** | An HTTP reader's topic cursor stays valid after an import with other topics |
-| [K580](k580-new-timeline-truncates-archived-store.md) | **partly fixed** | A new timeline truncated the archived store until it was uploaded again |
-| [K581](k581-overload-outruns-archive.md) | **partly fixed** | Under CPU overload, a working archive fell behind without bound |
+| [K580](k580-new-timeline-truncates-archived-store.md) | fixed | A new timeline truncated the archived store until it was uploaded again |
+| [K581](k581-overload-outruns-archive.md) | fixed | Under CPU overload, a working archive fell behind without bound |
 | [K582](k582-restore-omits-unarchived-events.md) | fixed | `restore --store` succeeded although the archive lacked selected events |
 | [K583](k583-shutdown-skips-uploads.md) | fixed | A shutdown skipped uploads |
 | [K584](k584-partial-restore-skips-partition.md) | fixed | One missing pack made a partial restore skip its partition (N2) |
@@ -786,7 +795,7 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K603](k603-disaster-undoes-restore-until.md) | fixed | After a disaster, a device undoes `restore --until` |
 | [K604](k604-block-url-stays-unavailable.md) | fixed | A block's permanent URL gets 503 for ever after the restore of another store |
 | [K605](k605-unrelated-revival-trusts-numbers.md) | fixed | A revival from an unrelated cluster trusts old sequence numbers |
-| [K606](k606-released-storage-lacks-own-events.md) | **open** | A recovery neither pushes nor counts own events that an earlier release did not keep |
+| [K606](k606-released-storage-lacks-own-events.md) | fixed | A recovery neither pushes nor counts own events that an earlier release did not keep |
 | [K607](k607-recovered-events-are-reordered.md) | **open** | Recovered events return in another order, so an older write can win |
 | [K608](k608-clone-commits-dropped-event-after-restore.md) | **open** | After a restore, a dropped or discarded event can still commit |
 | [K609](k609-shared-seed-address-revives-old-disk.md) | fixed | A seed address that leads to the node itself revives a disk from before the growth |
@@ -794,12 +803,12 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K611](k611-reused-seed-address-revives-old-disk.md) | fixed | A new node at a retired seed's address revives a disk from before the growth |
 | [K612](k612-stalled-voter-hides-old-disk.md) | fixed | A voter's stalled disk lets any snapshot of the other voter pass as current |
 | [K613](k613-race-detector-crashes-in-archive-tests.md) | fixed | The race detector crashes in the archive's tests |
-| [K614](k614-other-keys-wait-for-counter.md) | **open** | Writers of other keys wait for a counter after one whole-store event |
+| [K614](k614-other-keys-wait-for-counter.md) | fixed | Writers of other keys wait for a counter after one whole-store event |
 | [K615](k615-restore-hides-changed-topics.md) | fixed | A restore hides an import with other topics from a device |
 | [K616](k616-watch-crashes-on-shared-pointer.md) | fixed | Go's `Watch` crashes the app if a result points to a shared object |
 | [K617](k617-verify-compares-all-timelines.md) | fixed | `verify` compared each timeline of a store with all others |
-| [K618](k618-new-timeline-exceeds-loss-bound.md) | **open** | The first events of a large store's new timeline reach the archive late |
-| [K619](k619-pushes-outrun-slow-bucket.md) | **open** | Pushes can outrun a slow bucket |
+| [K618](k618-new-timeline-exceeds-loss-bound.md) | fixed | The first events of a large store's new timeline reached the archive late |
+| [K619](k619-pushes-outrun-slow-bucket.md) | **partly fixed** | Pushes could outrun a slow bucket |
 | [K620](k620-authority-rotation-fails-requests.md) | fixed | Replacing the peer authority fails pushes |
 | [K621](k621-proxy-page-counts-as-upload.md) | fixed | A proxy's page counts as an uploaded pack, and the archive stays damaged |
 | [K622](k622-shutdown-abandons-slow-upload.md) | fixed | A shutdown abandons an upload that makes progress |
@@ -838,15 +847,28 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K655](k655-restore-omits-note-after-deletion.md) | fixed | Restore --store takes a store that was deleted without a copy for complete |
 | [K656](k656-concurrent-deletions-starve.md) | fixed | Concurrent deletions in one partition could wait for ever |
 | [K657](k657-unresolved-events-delay-commits.md) | fixed | Unresolved events delay a recovery and every new commit |
-| [K658](k658-livestore-upgrade-corrupts-null-args.md) | fixed | The upgrade from 0.4.0 turns a correct LiveStore state into a wrong one |
-| [K659](k659-livestore-undefined-property-diverges.md) | **open** | A LiveStore commit with an undefined property gives its author another state |
+| [K658](k658-livestore-upgrade-corrupts-null-args.md) | **open** | The upgrade from 0.4.0 turns a correct LiveStore state into a wrong one |
+| [K659](k659-livestore-undefined-property-diverges.md) | fixed | A LiveStore commit with an undefined property gives its author another state |
 | [K660](k660-partial-restore-opens-deleted-store.md) | fixed | A partial restore opened a store whose deletion was in a lost pack |
 | [K661](k661-lost-index-hides-cut.md) | fixed | A partial restore of an earlier timeline lost its cut |
-| [K662](k662-snapshot-waits-for-archive.md) | **partly fixed** | During an archive outage, a reinstalled device cannot load a snapshot |
+| [K662](k662-snapshot-waits-for-archive.md) | fixed | During an archive outage, a reinstalled device cannot load a snapshot |
 | [K663](k663-interrupted-revival-undoes-until.md) | fixed | After an interrupted revival, the archive records `restore --until` only in part |
 | [K664](k664-moved-single-node-waits.md) | fixed | A single node that has replaced another needs an assertion after every restart |
 | [K665](k665-purged-revival-is-never-aborted.md) | fixed | An interrupted revival of a purged store is never aborted |
-| [K666](k666-lost-manifest-loses-deletions.md) | **open** | A partial restore opens a deleted store if every record of its deletion is lost |
-| [K667](k667-snapshot-is-larger-than-log.md) | **partly fixed** | A reinstalled device's snapshot downloads 30 times as much as the whole log |
+| [K666](k666-lost-manifest-loses-deletions.md) | fixed | A partial restore opened a deleted store if its partition's manifest was lost |
+| [K667](k667-snapshot-is-larger-than-log.md) | fixed | A reinstalled device's snapshot downloads 30 times as much as the whole log |
 | [K668](k668-rotation-fails-on-distant-links.md) | **open** | Replacing the peer authority fails pushes between distant nodes |
 | [K669](k669-spare-segment-takes-injected-fault.md) | fixed | A test of the write-ahead log fails now and then |
+| [K670](k670-test-copies-disk-before-first-key.md) | fixed | A test copies a disk before its first signing key is stored |
+| [K671](k671-quota-test-outruns-a-node.md) | fixed | A test of quotas expects every node to know of a full prefix at once |
+| [K672](k672-commit-races-topic-switch-of-another-tab.md) | **open** | A commit that races another tab's change of topics is invisible or refused |
+| [K673](k673-two-tests-assume-an-idle-machine.md) | fixed | Two tests assume that a follower and a listener keep up |
+| [K674](k674-late-copy-deletes-after-refusal.md) | fixed | `delete-store` reports "is not deleted", and a late copy of its request deletes the store |
+| [K675](k675-livestore-boot-commit-changes-args.md) | fixed | A LiveStore commit during boot is confirmed with other args |
+| [K676](k676-livestore-upgrade-corrupts-client-only-args.md) | fixed | The upgrade of LiveStore's provider corrupts the state of client-only events with null args |
+| [K677](k677-many-partitions-exceed-loss-bound.md) | fixed | Paced pushes to many partitions still exceed the archive's 30 s |
+| [K678](k678-devices-starve-in-paced-store.md) | fixed | Devices starve in a store that a slow bucket limits |
+| [K679](k679-backfill-discards-own-events.md) | fixed | Reading one skipped event makes a browser discard most of its own events |
+| [K680](k680-concurrent-uploads-time-out.md) | fixed | A backlog in many partitions never reaches a slow bucket |
+| [K681](k681-slow-rush-delays-stores-near-an-equal-share.md) | **open** | A slow rush delays unchanged stores near an equal share |
+| [K683](k683-pager-test-sees-no-rebase.md) | fixed | The test of pagers can miss every rebase |
