@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -15,11 +16,18 @@ const (
 	minWaitingCount                       = 10
 )
 
+// createPayload returns a JSON string of payloadSize bytes with random digits.
+func createPayload() []byte {
+	data := make([]byte, payloadSize/2-1)
+	_, _ = rand.Read(data)
+	return fmt.Appendf(nil, `"%x"`, data)
+}
+
 // pushUntilCommitted repeats a push after each 503, and counts those in refusalCount.
 func pushUntilCommitted(target *node, storeID string, pushIndex, eventCount int, refusalCount *atomic.Int64) {
 	request := pushRequest{ClientID: "writer"}
 	for offset := range eventCount {
-		request.Events = append(request.Events, pushedEvent{ID: fmt.Sprint(pushIndex, "-", offset), Type: "note", Data: newRandomPayload(payloadSize), ConflictKeys: []string{}})
+		request.Events = append(request.Events, pushedEvent{ID: fmt.Sprint(pushIndex, "-", offset), Type: "note", Data: createPayload(), ConflictKeys: []string{}})
 	}
 	for {
 		switch response := target.pushEvents(storeID, request, false); response.Status {
