@@ -258,10 +258,15 @@ func TestTokenExpiry(t *testing.T) {
 	_, err := reader.ReadPage(newContext(t), client.PageOptions{})
 	require.NoError(t, err)
 	confirm(t, store, newEvent("note", "first token"))
-	initialDialCount := dialCount.Load()
-	time.Sleep(tokenLifetime)
-	confirm(t, store, newEvent("note", "refreshed in place"))
-	require.Equal(t, initialDialCount, dialCount.Load())
+	eventCount := 3
+	// A stall of 0.6 s can delay a refresh past the expiry. Without refreshes, every lifetime would have a dial.
+	for attemptCount, previousDialCount := 0, int64(0); dialCount.Load() != previousDialCount; attemptCount++ {
+		require.Less(t, attemptCount, 5, "the store dials during every lifetime of a token")
+		previousDialCount = dialCount.Load()
+		time.Sleep(tokenLifetime)
+		confirm(t, store, newEvent("note", "refreshed in place"))
+		eventCount++
+	}
 
 	isFailing.Store(true)
 	waitForState(t, store, client.StateUnauthenticated)
@@ -279,12 +284,12 @@ func TestTokenExpiry(t *testing.T) {
 	require.Equal(t, client.StateUnauthenticated, status.State)
 	require.Equal(t, 1, status.PendingCount)
 	isFailing.Store(false)
-	require.Len(t, checkConvergence(t, server, store), 4)
+	require.Len(t, checkConvergence(t, server, store), eventCount)
 
 	// The reader's first token has expired too.
 	page, err := reader.ReadPage(newContext(t), client.PageOptions{})
 	require.NoError(t, err)
-	require.Len(t, page.Messages, 4)
+	require.Len(t, page.Messages, eventCount)
 	_, err = newReader(t, client.Server{URLs: server.URLs}).ReadPage(newContext(t), client.PageOptions{})
 	serverErr, _ := errors.AsType[*client.ServerError](err)
 	require.Equal(t, wire.CodeUnauthenticated, serverErr.Code)

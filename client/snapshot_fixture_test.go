@@ -143,7 +143,8 @@ func (f *snapshotFixture) openDevice(options client.Options) *client.Store {
 // checkView compares device with the writer, which has read every event.
 func (f *snapshotFixture) checkView(device *client.Store) {
 	f.t.Helper()
-	require.NoError(f.t, device.WaitUntilSynced(newContext(f.t)))
+	err := device.WaitUntilSynced(newContext(f.t))
+	require.NoError(f.t, err, "status: %+v, withholdsLog: %v", device.Status(), f.withholdsLog.Load())
 	waitForSeq(f.t, device, confirm(f.t, f.writer, newEvent("note", 0)).Seq)
 	// require.Equal would print megabytes.
 	require.True(f.t, assert.ObjectsAreEqual(readView(f.writer), readView(device)), "the views differ")
