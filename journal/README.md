@@ -172,6 +172,7 @@ Each entry has the problem, the options with their measurements, what failed, an
 
 ### Benchmarks
 
+- [The limits, against 0.4.0](limits-benchmark.md)
 - [The load generator](harness.md)
 - [Lean devices](lean-devices.md)
 - [Generators for the whole fleet](fleet-generators.md)

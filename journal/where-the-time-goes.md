@@ -2,6 +2,35 @@
 
 The main job at full size is `workloads/fleet.json`: 200,000 stores, 1.5 million connections and 200,000 events/s for 600 s, with TLS, tokens, a storm, a kill and a power loss. Repeat this table before choosing what to speed up, and after each large change. `scripts/tabulate-fleet.py` computes its figures from the files of `scripts/bench-fleet.sh`.
 
+## Store scope at d674ab15
+
+One run on 102 nodes with four cores, after the changes to [the queue's window](queue-window.md), [admission](wide-overload.md), [handshakes](failover-handshakes.md) and [the storm](storm-lane.md). Each depot had a generator with six cores, and 50 generators with four cores ran the regional stores and 50 the rest. **Every store passed the checker.** The machines are as described for the older run below.
+
+| Phase | Limit | Half | 90% | Last, or p99 | Up to the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| A crew's delivery | p50 114 ms, p99 330 | 112 ms | | **3.6 s** | Replication 44 ms, links 48, rebase queue 18 | Slower machines: two saturated generators have 69% of the samples above the p99. Without them it is 0.64 s |
+| A branch's | Not computed | 205 ms | | **3.9 s** | Queue 76, replication 73, links 53 | Presumably the same generators |
+| A regional store's | p50 114 ms, p99 330 | 294 ms | | **14 s** | Replication 112, queue 106, links 61, flush 16 | More work: a returning writer downloads for 17 s, and then queues for 6.5 |
+| A depot's | p50 114 ms, p99 330 | 540 ms | | 2.6 s | Queue 249, replication 220, links 60 | The queue, 6.4 s. Five depots in three replica sets have 74% of the tail |
+| The depots' p99, by generator | 330 ms | 1.8 s | 4.0 s | **30 s** | | A fault: the last lost a replica's power during the storm. Three more are above 10 s, each with a replica that lost 1.6 to 2 cores to its host |
+| Import, by generator | 7 s; 17 s for a depot | 28 s | 78 s | 110 s | Nodes: computing 21%, kernel 23, disk wait 2, stolen 3, idle 51 | More work |
+| The storm, by generator | About 15 s | 64 s | 77 s | 92 s | Nodes: computing 29%, kernel 41, disk wait 2, stolen 6, idle 22. Generators: 29, 31, 0, 5, 34 | Their hosts took 0.5 cores instead of 0.2 |
+| The storm, by device | p50 1.6 s, p99 15 | 33 s | | **73 s** | | |
+| Drain, by generator | 1 s, or an outage of up to 40 s | 4 s | 8 s | 41 s | | Not traced |
+| The nodes' cores | 36 | 1.2 each | | **125** in all | Machines: computing 24%, kernel 39, disk wait 2, stolen 4, idle 31 | |
+
+Six nodes' profiles after the storm have 64% computing, 21% sending, 3% receiving, 3% disk calls and 9% scheduling. The generators' lag at p99 was 8 ms for depots, 101 ms for crews and 143 ms for regional stores.
+
+**The comparison.** The older run with equal generators for depots is a098642a's below: 4.1 s for depots, 57 s on the worst generator, and 108 s for the storm. The release's run had 11 s, 134 s and 108 s, with slower generators. These are single runs on hosts that differ, so only [the slice](limits-benchmark.md) shows each gain beyond the noise.
+
+**The crews' p99 is five times the release's 0.70 s,** which excludes no generator either. One generator had no idle core from 170 to 310 s and lagged by up to 4.7 s, and another lost 1.9 cores to its host for 50 s. Other generators on the same nodes had about 0.7 s. Four cores for 30,000 devices are still too few on the slowest hosts.
+
+**What stands in the way.**
+
+- **Two nodes cannot carry a set's load during the storm.** After the power loss, the worst depot's acknowledgements fell from 2,000 to 57 a second. Each remaining node had about 4,000 requests waiting for admission, and committed in 120 ms instead of 40. Nodes that lose cores give up their leaderships but keep their devices, because the others are full.
+- **The new push window is a suspect, neither shown nor excluded.** From 390 to 440 s, without a fault, one node lost 0.8 cores and committed in 50 to 70 ms, just above the window's target. Its throughput fell by 30%, 6,964 requests waited, and its crews' p99 reached 54 s. It never counted as unhealthy. Saturation could explain that too, and the samples lack the windows' sizes.
+- The last section's points on the tunnel and the nodes' cost still hold.
+
 ## Store scope at 8b9d4c36
 
 One run on 102 nodes with four cores, and 117 generators. **Every store passed the checker.** All machines are virtual, their links are tunnels that use their cores, and their processors differ by up to a factor of two.
