@@ -29,7 +29,7 @@ But a crew has 0.4 events a second. After t seconds, only 1 − e^(−0.4 t) of 
 - In some runs the system stayed saturated for 15 to 60 s.
 
 ## Changes
-1. **Slots.** A quarter of the processors run key exchanges, up to the first reply, so that a client cannot hold a slot. A handshake that has waited yields before it starts.
+1. **Slots.** A quarter of the processors run key exchanges, up to the first reply, so that a client cannot hold a slot. A handshake that has waited yields before it starts. Since [K684](k684-large-pushes-starve-handshakes.md), which is later than all runs here, yields take at most half of a slot's time.
 2. **The replicas get a quarter of a spill node's share** of the small stores. Until the set is whole, they take devices only from nodes without spare room. Before, 100 a second moved to them, and again after the return.
 3. An opening grows each stack once instead of three times, which took 84 µs. That was not timed by itself.
 4. The collector's pacer no longer adds a second collection to one that the runtime has started. A trace showed both, for 2 s together.

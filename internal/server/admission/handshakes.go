@@ -5,7 +5,11 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"time"
 )
+
+// maxYieldCredit bounds the time without yields after a yield, which may have included a pause of the process.
+const maxYieldCredit = 250 * time.Millisecond
 
 // HandshakeQueue bounds the key exchanges that run at once.
 //
@@ -14,9 +18,13 @@ import (
 // finds one at once, and handshakes still get all the time that it leaves.
 type HandshakeQueue struct {
 	metrics *metrics
+	// yieldProcessor is runtime.Gosched, except in tests.
+	yieldProcessor func()
 
 	mutex     sync.Mutex
 	freeCount int
+	// Handshakes that start before nextYieldTime do not yield.
+	nextYieldTime time.Time
 	// hosts holds each *hostQueue of byHost, in the order of their turns.
 	hosts  list.List
 	byHost map[string]*hostQueue
@@ -30,7 +38,7 @@ type hostQueue struct {
 
 // NewHandshakeQueue returns a queue that runs slotCount handshakes at once, and reports its waits as ClassHandshake.
 func (c *Controller) NewHandshakeQueue(slotCount int) *HandshakeQueue {
-	return &HandshakeQueue{metrics: c.metrics, freeCount: slotCount, byHost: map[string]*hostQueue{}}
+	return &HandshakeQueue{metrics: c.metrics, yieldProcessor: runtime.Gosched, freeCount: slotCount, byHost: map[string]*hostQueue{}}
 }
 
 // Acquire waits for a slot, or returns the cause of the end of ctx. Unless it fails, Release must follow.
@@ -52,8 +60,7 @@ func (q *HandshakeQueue) Acquire(ctx context.Context, host string) error {
 	defer q.metrics.startWait(ClassHandshake)()
 	select {
 	case <-admitted:
-		// A goroutine that is woken runs next, so a chain of handshakes would pass every preempted goroutine.
-		runtime.Gosched()
+		q.yieldIfDue()
 		return nil
 	case <-ctx.Done():
 	}
@@ -65,6 +72,26 @@ func (q *HandshakeQueue) Acquire(ctx context.Context, host string) error {
 	default:
 		q.removeWaiter(own, element)
 		return context.Cause(ctx)
+	}
+}
+
+// yieldIfDue lets the run queue pass. A goroutine that is woken runs next, so a chain of handshakes would otherwise
+// pass every preempted goroutine. The slot is idle during a yield, so handshakes then run for as long as it took:
+// the slot works for half of the time even if the run queue is long.
+func (q *HandshakeQueue) yieldIfDue() {
+	startTime := time.Now()
+	q.mutex.Lock()
+	isDue := !startTime.Before(q.nextYieldTime)
+	q.mutex.Unlock()
+	if !isDue {
+		return
+	}
+	q.yieldProcessor()
+	endTime := time.Now()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if yieldTime := endTime.Add(min(endTime.Sub(startTime), maxYieldCredit)); yieldTime.After(q.nextYieldTime) {
+		q.nextYieldTime = yieldTime
 	}
 }
 
