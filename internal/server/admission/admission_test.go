@@ -237,6 +237,21 @@ func TestDelayDoesNotDriftInALongOverloadFromSeveralNodes(t *testing.T) {
 	})
 }
 
+func TestNodeThatJoinsAnOverloadGetsAnEqualShare(t *testing.T) {
+	for joinTime := 4500 * time.Millisecond; joinTime < 8*time.Second; joinTime += period {
+		runSimulation(t, 40*time.Second, testDuration, func(t *testing.T, s *simulation) {
+			group := clientGroup{work: newPush("", 40), storeCount: 10, clientCount: 10, leader: &testLeader{speed: 0.5, latency: 5 * time.Millisecond}}
+			first := s.startClients(group)
+			time.Sleep(joinTime)
+			group.controller = New(congestedNode{}, 4)
+			defer group.controller.Close()
+			second := s.startClients(group)
+			s.clients.Wait()
+			require.Less(t, max(first.cost, second.cost), 2*min(first.cost, second.cost), "joinTime %v", joinTime)
+		})
+	}
+}
+
 func TestGrantsThatNeverEndBlockNothingForLong(t *testing.T) {
 	for _, class := range []Class{ClassPush, ClassCatchUp} {
 		runSimulation(t, 0, time.Minute, func(t *testing.T, s *simulation) {

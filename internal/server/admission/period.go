@@ -72,7 +72,7 @@ func (w *window) probeIfDue(now time.Time) {
 	hasRisen := w.load.sampleCount >= quietSampleCount && float64(w.completedCost) > risenLoadFactor*float64(w.load.meanCost)
 	isBusy := hasRisen && w.completedCost > busyThroughput || w.saturation.isSaturated.Load()
 	mayRise := !isBusy || w.completedCost >= minWindow*time.Duration(w.periodDelay.count)
-	switch isDue := now.Unix()%probePeriodCount == 0 || w.periodDelay.value > w.getTarget()*3/2; {
+	switch isDue := isScheduledProbeTime(now) || w.periodDelay.value > w.getTarget()*3/2; {
 	case isDue && mayRise:
 		w.startProbe(now, noMaxDelay)
 	case isDue, w.base.isFalling():

@@ -16,6 +16,9 @@ const (
 	// In one round trip, a window shrinks by at most reductionGain. That of a slow leader may double. Others
 	// grow by at most cautiousGain, because much of a push's cost comes later, in compactions and garbage collections.
 	reductionGain, cautiousGain = 0.8, 0.3
+	// A full window also grows by additiveIncrease in each round trip, so that the windows of several nodes converge.
+	// With proportional changes alone, the node with the longest target would reduce all others to minWindow.
+	additiveIncrease = minWindow / 8
 	// minThroughput, for each period, is assumed of a leader that has had no recent pushes.
 	// Below busyThroughput, a load is too small to explain a delay that a probe does not remove.
 	minThroughput, busyThroughput = 100 * time.Millisecond, 150 * time.Millisecond
@@ -23,6 +26,9 @@ const (
 	maxSaturatedDelay = 125 * time.Millisecond
 	// A probe divides the window by probeDivisor for probeTargetCount target delays, in each probePeriodCount-th period.
 	probeDivisor, probeTargetCount, probePeriodCount = 6, 4, 4
+	// minScheduledProbeDuration gives nodes with similar targets equal probes. Otherwise the node with
+	// the longest probe measures the queue of those that have resumed, and so keeps the longest target.
+	minScheduledProbeDuration = 400 * time.Millisecond
 )
 
 // window is the capacity of one leader: the cost of the pushes that may be between their admission and
@@ -55,8 +61,14 @@ func newWindowResource(getEpochLength func() time.Duration, saturation *saturati
 	return &resource{capacity: w, window: w}
 }
 
+func isScheduledProbeTime(now time.Time) bool { return now.Unix()%probePeriodCount == 0 }
+
 func (w *window) startProbe(now time.Time, maxDelay time.Duration) {
-	w.base.startProbe(now, min(probeTargetCount*w.getTarget(), period), w.limit/probeDivisor, maxDelay)
+	duration := probeTargetCount * w.getTarget()
+	if isScheduledProbeTime(now) && w.base.measurements[0].count > 0 {
+		duration = max(duration, minScheduledProbeDuration)
+	}
+	w.base.startProbe(now, min(duration, period), w.limit/probeDivisor, maxDelay)
 }
 
 func (w *window) getTarget() time.Duration { return w.computeTarget(w.base.value) }
@@ -130,6 +142,9 @@ func (w *window) recordEnd(now time.Time, ended Grant, cost time.Duration) {
 		if change = slack * slack; target == targetDelay {
 			change *= cautiousGain
 		}
+	}
+	if ended.usedBefore.cost+cost >= w.limit {
+		change += float64(additiveIncrease) / float64(w.limit)
 	}
 	if delay > target {
 		change -= reductionGain * float64(delay-target) / float64(delay)
