@@ -1,6 +1,6 @@
 # K682: a quiet store's larger HTTP push never commits during an overload
 
-Status: open
+Status: fixed
 
 **Found** by an independent tester of the changes to admission.
 
@@ -21,3 +21,9 @@ A device keeps its position. With 3,000 busy stores, its event of 900 KB waited 
 **Cause** (at commit d674ab15). Flows are now ordered by their finish tags, which include the whole cost of a waiting push (`internal/server/admission/queue.go:69` and `:90`). The virtual time advances by one busy store's service, so the push waits until each busy store has received as much as it costs. An HTTP push leaves the queue after 2 s (`internal/server/httpapi/push.go:225`). Its retry gets a new tag with at most `flowCredit` (`queue.go:122`), so the waits never add up.
 
 The bystanders of `TestOverloadOfAnyShapeDoesNotDelayBystanders` push at most 45 events, and never time out.
+
+**Fix.** The finish tag of a store or client with credit includes at most `flowCredit` of a large push. It pays the whole cost afterwards, so its next push waits. Only one child of a flow is exempt at a time. Without that limit, the first large pushes of 100 stores delayed small ones by 1.1 s in virtual time. The script's push now commits in 0.1 s (one run on a busy machine).
+
+**Cost.** A small push can wait behind one more large one. A store without credit still waits for the whole cost, so the later blocks of an import get only an equal share, and may time out meanwhile.
+
+**Test.** `TestLargePushOfAStoreBelowItsShareStartsBeforeItsTimeout`.

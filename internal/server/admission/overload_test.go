@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math"
@@ -239,4 +240,28 @@ func TestKnownBugSlowRushDoesNotDelayStoresNearAnEqualShare(t *testing.T) {
 	shape := overloadShape{storeCount: 1000, tenantCount: 1, skew: 0.3, offeredFactor: 1, rampDuration: 40 * time.Second, history: "steady", leaderKind: "fast", bystanderRate: 2}
 	smallDelay, _, _ := shape.run(t, 0, true)
 	require.Less(t, smallDelay, maxGradualDelay)
+}
+
+// An HTTP push leaves the queue at its timeout, so its attempts do not add up to one long wait.
+func TestLargePushOfAStoreBelowItsShareStartsBeforeItsTimeout(t *testing.T) {
+	for _, neighborCount := range []int{0, 1} {
+		runSimulation(t, 5*time.Second, testDuration, func(t *testing.T, s *simulation) {
+			leader := &testLeader{speed: 1, latency: 2 * time.Millisecond}
+			busy := s.startClients(clientGroup{work: newPush("busy", 20), storeCount: 600, clientCount: 1, leader: leader})
+			s.startClients(clientGroup{work: newPush("quiet", 1), storeCount: 1, clientCount: neighborCount, pause: time.Second, leader: leader})
+			time.Sleep(5 * time.Second)
+			ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+			defer cancel()
+			work := newPush("quiet0", 1000)
+			work.ClientID = "writer"
+			grant, err := s.controller.Admit(ctx, work)
+			require.NoError(t, err, "neighborCount %d", neighborCount)
+			leader.execute(work.Cost)
+			grant.RecordReceipt(sequencer.ReceiptCommitted)
+			_, err = s.controller.Admit(ctx, work)
+			require.ErrorIs(t, err, context.DeadlineExceeded, "the store must pay for its first push")
+			s.clients.Wait()
+			require.Greater(t, busy.getDelay(0.5), maxBystanderDelay, "the load must be an overload")
+		})
+	}
 }

@@ -21,6 +21,8 @@ type flow struct {
 	weight float64
 	// queuedCost is that of all waiters below the flow, of which the finish tag includes at most maxBatchCost.
 	queuedCost, maxBatchCost time.Duration
+	// exemptWaiter, unless it is nil, is the large push that has not raised the maxBatchCost of its child.
+	exemptWaiter *waiter
 	// virtualTime is the highest tag with which a child was served.
 	virtualTime time.Duration
 	// hasAdvanced means that a child without credit was served in this period, and periodCost is the cost of that period.
@@ -85,15 +87,30 @@ func (f *flow) addWaiter(added *waiter) {
 	}
 	// A round of large pushes takes seconds, in which small stores would use up their credit. Above
 	// the store, a large push would also delay the small ones of other stores.
-	if added.work.Class == ClassPush {
-		f.maxBatchCost = max(f.maxBatchCost, added.work.Cost)
-		f.parent.maxBatchCost = max(f.parent.maxBatchCost, added.work.Cost)
+	if added.work.Class == ClassPush && added.work.Cost > flowCredit {
+		f.recordLargePush(added)
+		f.parent.recordLargePush(added)
 	}
 	f.waiters = append(f.waiters, added)
 	f.addCosts(0, added.work.Cost)
 }
 
+// recordLargePush includes the cost of added in the finish tag, unless f has credit: the virtual time may not advance by that
+// cost before the push times out. Only one child of a parent is exempt at a time, so a burst of large pushes cannot precede the small ones.
+func (f *flow) recordLargePush(added *waiter) {
+	if f.getLead() < 0 && f.parent.exemptWaiter == nil {
+		f.parent.exemptWaiter = added
+	} else {
+		f.maxBatchCost = max(f.maxBatchCost, added.work.Cost)
+	}
+}
+
 func (f *flow) removeWaiter(removed *waiter) {
+	for current := f.parent; current != nil; current = current.parent {
+		if current.exemptWaiter == removed {
+			current.exemptWaiter = nil
+		}
+	}
 	index := slices.Index(f.waiters, removed)
 	f.waiters = slices.Delete(f.waiters, index, index+1)
 	f.addCosts(0, -removed.work.Cost)
