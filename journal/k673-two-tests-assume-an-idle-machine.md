@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** The first test reads through the leader. The second opens further requests until one is refused. No assertion changed.
 
 **Test.** The tests themselves. Neither failure was reproduced a second time.
+
+**Correction.** The second test still failed, in its case `feed`. The metrics showed that its readers held no memory: the feed answers a request without a cursor at once, so a refusal needed enough of them to coincide. Each reader now passes a cursor, and waits.

@@ -2,8 +2,10 @@ package httpapi_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -210,8 +212,19 @@ func TestOneTokensReadersLeaveRoomForOtherTenants(t *testing.T) {
 			freeSize, _ := account.GetStats()
 			account.AddFixedUse("test", freeSize-24<<20)
 			token := mintToken(t, authConfig, time.Hour, auth.Permissions{Rules: []auth.Rule{{Right: auth.Read, StorePrefix: new("tenant/")}}})
+			paths := make([]string, requestCount)
+			for index := range paths {
+				// Without a cursor, the feed answers at once and holds no memory.
+				if paths[index] = fmt.Sprintf(pathFormat, index); name == "feed" {
+					var page struct{ Cursor string }
+					response := f.send(http.MethodGet, fmt.Sprint("/v1/store-changes?prefix=tenant/", index), "", "Authorization", "Bearer "+token)
+					require.Equal(t, http.StatusOK, response.status, response.body)
+					require.NoError(t, json.Unmarshal([]byte(response.body), &page))
+					paths[index] += "&cursor=" + url.QueryEscape(page.Cursor)
+				}
+			}
 			formatRequest := func(index int) string {
-				return fmt.Sprintf("GET "+pathFormat+" HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n", index, token)
+				return fmt.Sprintf("GET %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n", paths[index%requestCount], token)
 			}
 			f.openStalledRequests(requestCount, formatRequest)
 			nextIndex := requestCount
