@@ -872,8 +872,9 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K679](k679-backfill-discards-own-events.md) | fixed | Reading one skipped event makes a browser discard most of its own events |
 | [K680](k680-concurrent-uploads-time-out.md) | fixed | A backlog in many partitions never reaches a slow bucket |
 | [K681](k681-slow-rush-delays-stores-near-an-equal-share.md) | **open** | A slow rush delays unchanged stores near an equal share |
-| [K682](k682-large-push-starves-in-overload.md) | **open** | A quiet store's larger HTTP push never commits during an overload |
+| [K682](k682-large-push-starves-in-overload.md) | fixed | A quiet store's larger HTTP push never commits during an overload |
 | [K683](k683-pager-test-sees-no-rebase.md) | fixed | The test of pagers can miss every rebase |
-| [K684](k684-large-pushes-starve-handshakes.md) | **open** | Large pushes make TLS handshakes fail below their assured share |
+| [K684](k684-large-pushes-starve-handshakes.md) | fixed | Large pushes make TLS handshakes fail below their assured share |
 | [K685](k685-token-test-has-no-slack.md) | fixed | The test of token expiry fails on a busy machine |
 | [K686](k686-steady-load-near-capacity-is-slower.md) | **open** | A steady load near the capacity waits longer than before |
+| [K687](k687-one-node-displaces-the-others.md) | fixed | In a long overload, one node's push window displaces the others |
