@@ -878,3 +878,4 @@ Each file `kNNN-*.md` records one bug: who found it, how it showed, its cause, t
 | [K685](k685-token-test-has-no-slack.md) | fixed | The test of token expiry fails on a busy machine |
 | [K686](k686-steady-load-near-capacity-is-slower.md) | **open** | A steady load near the capacity waits longer than before |
 | [K687](k687-one-node-displaces-the-others.md) | fixed | In a long overload, one node's push window displaces the others |
+| [K688](k688-storm-delays-live-events-longer.md) | **open** | A storm on nearly full nodes delays live events longer than in 0.4.0 |

@@ -29,3 +29,26 @@ It still had the hints for handshakes, and the budget that follows idle time. Bo
 | The storm's catch-up: p50; p99, s | 46, 34, 31; 87, 77, 75 | **54, 54, 70**; 81, 76, 81 | |
 
 The reconnects' throughput dips lower than before, and the storm's median was worse.
+
+## After the reverts (d674ab15)
+
+The fixes of K682, K684 and K687 came later, and are not measured. The host took 3 to 11 s from each run of 430 s, against about 1 s above.
+
+| | 0.4.0 | d674ab15 | Target |
+|---|---|---|---|
+| Wide overload: the bystanders' worst window, ms | 3,248, 3,088, 2,992 | 203, 221, 185 | 250 |
+| Its events/s in the burst | 23,300, 24,100, 23,900 | 23,600, 23,900, 24,300 | 19,800 |
+| A tenth of a node's CPU: worst window, ms | 1,032, 1,352, 1,368 | 282, 262, 266 | 500 |
+| A slow disk | 1,816, 1,400, 1,208 | 294, 390, 225 | 500 |
+| The slice in store scope: the depots' p99, ms | 7,584, 8,256, 9,280 | **3,408, 4,128, 5,920** | 3,000 |
+| The crews' excess p99 in the storm | 732, 612, 724 | **660, 2,960, 2,640** | |
+| The storm's catch-up p99, s | 85, 80, 87 | 53, 71, 58 | |
+| In key scope: the crews' excess p99 in the storm, ms | 1,144, 398, 516 | **1,608, 9,536, 3,664** | 250 |
+| The depots' | 2,512, 564, 804 | **4,640, 2,864, 3,280** | 500 |
+| The storm's catch-up p99, s | 99, 74, 79 | **70, 75, 72** | 40 |
+| The kill's worst window: crews, ms | 6,496, 7,840, 5,472 | **4,256, 5,088, 5,408** | 3,000 |
+| Depots | 6,432, 8,160, 5,984 | **4,576, 5,216, 5,984** | 3,000 |
+| Crews on other nodes | | **3,184, 4,192, 5,024** | 1,000 |
+| Excess p99 without a fault or storm: crews; depots | 72, 81, 73; 115, 96, 89 | 115, 91, 86; 159, 124, 124 | |
+
+The storm is a regression, [K688](k688-storm-delays-live-events-longer.md). The kill was also better at 1390e476, so reverting the hints or the budget may have been a mistake. I had asked for the first, because its gain was within the noise of smaller runs.
